@@ -8,7 +8,6 @@ in the alliance store and in the largest site's store, and rounds are timed agai
 
 import asyncio
 import itertools
-import secrets
 import statistics
 import time
 from collections.abc import Callable
@@ -16,11 +15,12 @@ from collections.abc import Callable
 import click
 
 from benchmarks.latency.common import open_cluster, run_labeled_rounds
+from benchmarks.support.queues import write_label_history
 from fedlabel.core.federation import TimingSettings
 from fedlabel.operations.cluster.local import LocalCluster
 from fedlabel.operations.cluster.spec import create_site_specs
 from fedlabel.services.protocol import models
-from fedlabel.services.site.assignments import ASSIGNMENT_PREFIX
+from fedlabel.services.site.labels.assignments import list_recent_labels
 from fedlabel.storage.store import log
 from fedlabel.storage.store.interface import (
     MAX_TRANSACTION_BYTES,
@@ -74,8 +74,8 @@ async def age_stores(alliance: Store, site: Store, years: float, label_share: fl
         add_rounds(site, "models/classifiers/"),
         fill_retention(site, "log/records/", MAX_LOG_BYTES),
         fill_retention(site, "models/arrays/", MAX_ARRAY_BYTES),
-        copy_records(
-            site, ASSIGNMENT_PREFIX, lambda _: ASSIGNMENT_PREFIX + secrets.token_hex(8), label_count
+        write_label_history(
+            site, label_count, (await list_recent_labels(site, 1))[0].frame.features
         ),
     )
 

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from benchmarks.lifecycle.runs import ROUNDS_PER_DAY, open_run
 from fedlabel.operations.deployment.federation_edits import add_class
-from fedlabel.services.site.corrections import Correction, correct_label
+from fedlabel.services.site.labels.corrections import Correction, correct_label
 
 DAY_COUNT = 6
 ADDITION_ROUND = ROUNDS_PER_DAY * 3 // 2

@@ -16,12 +16,16 @@ from pathlib import Path
 import numpy as np
 import psutil
 
-from fedlabel.core import codec
+from benchmarks.support.queues import write_label_history
 from fedlabel.operations.cluster.local import ClusterSpec, LocalCluster
 from fedlabel.operations.cluster.spec import create_site_specs
-from fedlabel.services.site import assignments
+from fedlabel.services.site.labels import assignments
+from fedlabel.services.site.labels.events import Assignment, format_assignment_id
+from fedlabel.services.site.labels.log import read_index
+from fedlabel.services.site.queue.picks import create_assignments
 from fedlabel.storage.node.config import Role
 from fedlabel.storage.pool.interface import Frame
+from fedlabel.storage.store.archive import ARCHIVED_PREFIX
 from fedlabel.storage.store.etcd import EtcdStore, open_store
 from fedlabel.storage.store.gateway import open_gateway
 from fedlabel.storage.store.purge import purge_history
@@ -30,31 +34,21 @@ from fedlabel.storage.store_server.archiver import DEFAULT_THRESHOLD, THRESHOLD_
 FEATURES = np.ones(64, np.float32)
 
 
-def create_label():
+def create_pick():
     frame = Frame(secrets.randbits(64), secrets.token_hex(8), FEATURES, secrets.token_hex(6))
-    assignment_id = assignments.format_assignment_id(frame.unit)
-    return assignments.Assignment(assignment_id, frame, "labeled", 1, 1, "expert", 1, 1)
+    return Assignment(format_assignment_id(frame.unit), frame, "queued", 1, 1)
 
 
 async def write_labels(config, label_count):
     async with open_store(config) as store:
-
-        async def write_batches():
-            for _ in range(label_count // 500):
-                labels = [create_label() for _ in range(125)]
-                keys = [assignments.ASSIGNMENT_PREFIX + label.assignment_id for label in labels]
-                await store.commit({}, dict(zip(keys, map(codec.encode, labels), strict=True)))
-
-        await asyncio.gather(*(write_batches() for _ in range(4)))
+        await write_label_history(store, label_count, FEATURES)
     await purge_history(config)
 
 
 async def wait_for_archive(config):
     start_time = time.perf_counter()
     async with open_gateway(config) as gateway:
-        while (
-            await EtcdStore(gateway).count_keys(assignments.ASSIGNMENT_PREFIX) > DEFAULT_THRESHOLD
-        ):
+        while await EtcdStore(gateway).count_keys(ARCHIVED_PREFIX) > DEFAULT_THRESHOLD:
             await asyncio.sleep(2)
     print(f"Archiving took {time.perf_counter() - start_time:.0f} s")
     await purge_history(config)
@@ -63,12 +57,14 @@ async def wait_for_archive(config):
 async def time_requests(config):
     async with open_store(config) as store:
         start_time = time.perf_counter()
+        await read_index(store)
+        print(f"  load the index: {time.perf_counter() - start_time:.1f} s")
         ids = [item.assignment_id async for item in assignments.iterate_assignments(store, "")]
         print(f"  list {len(ids):,}: {time.perf_counter() - start_time:.1f} s")
         for name, send_request in {
             "read": lambda: assignments.get_assignment(store, secrets.choice(ids)),
-            "create": lambda: assignments.create_assignments(store, [create_label()]),
-            "count": lambda: store.count_keys(assignments.ASSIGNMENT_PREFIX),
+            "create": lambda: create_assignments(store, [create_pick()]),
+            "count": lambda: assignments.count_states(store),
         }.items():
             seconds = []
             for _ in range(21):

@@ -1,18 +1,34 @@
 """Labeling queues with known content."""
 
 import asyncio
+import secrets
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 
 from fedlabel.core import codec
-from fedlabel.services.site.assignments import Assignment, create_assignments, format_assignment_id
+from fedlabel.services.site.labels.events import Assignment, format_assignment_id
+from fedlabel.services.site.labels.log import (
+    Changes,
+    create_event_ids,
+    create_head,
+    read_index,
+    write_epoch,
+)
+from fedlabel.services.site.labels.pages import encode_events
+from fedlabel.services.site.labels.training import create_publications
+from fedlabel.services.site.queue.picks import create_assignments
 from fedlabel.services.site.slot_queue import SLOT_PREFIX, TURNS_KEY, Slot, decode_turns
 from fedlabel.storage.node.config import Role
 from fedlabel.storage.pool.hashing import hash_unit
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.store.etcd import open_store
-from fedlabel.storage.store.interface import MAX_TRANSACTION_OPERATIONS, iterate_items
+from fedlabel.storage.store.interface import (
+    MAX_TRANSACTION_OPERATIONS,
+    NEVER_WRITTEN,
+    iterate_items,
+    split_writes,
+)
 
 
 async def queue_assignments(store, assignments, frame_seconds=0.0, claim_allowance=10**9):
@@ -54,3 +70,27 @@ def queue_frames(cluster, site_name, frame_ids, **frame_fields):
     # Playwright's synchronous API runs an event loop in the calling thread.
     with ThreadPoolExecutor(1) as executor:
         executor.submit(asyncio.run, store_assignments()).result()
+
+
+async def write_label_history(store, label_count, features):
+    """Add published labels, each with the three events and pages of a pick that an expert answered.
+
+    No server may be running.
+    """
+    await create_head(store)
+    for start in range(0, label_count, 1000):
+        index, parts, pages = await read_index(store), [], {}
+        for _ in range(min(1000, label_count - start)):
+            frame = Frame(
+                secrets.randbits(64), secrets.token_hex(8), features, secrets.token_hex(6)
+            )
+            for state, label in ("queued", None), ("claimed", None), ("labeled", 0):
+                event = Assignment(format_assignment_id(frame.unit), frame, state, 1, 1, "a", label)
+                encoded = await encode_events([event], create_event_ids(1), index.classes)
+                parts.append(encoded.rows)
+                pages |= encoded.pages
+        for writes in split_writes(pages):
+            await store.commit(dict.fromkeys(writes, NEVER_WRITTEN), writes)
+        rows = np.concatenate(parts)
+        publications = create_publications(rows["event_id"][2::3], np.ones(len(rows) // 3, int))
+        await write_epoch(store, index.last_epoch_key, Changes(rows, publications), {})

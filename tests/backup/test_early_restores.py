@@ -10,7 +10,7 @@ from fedlabel.core.messages import Snapshot, SyncRequest
 from fedlabel.errors import ConflictError, InvalidInputError
 from fedlabel.learning.settings import get_versions
 from fedlabel.operations.backup.store import StagedRestore
-from fedlabel.services.site.corrections import Correction, correct_label
+from fedlabel.services.site.labels.corrections import Correction, correct_label
 from fedlabel.services.site.snapshots import has_lost_steps
 from fedlabel.services.worker.manifest import Manifest
 from fedlabel.storage.pool.interface import Frame

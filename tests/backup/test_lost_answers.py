@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from fedlabel.core.mechanisms.sums import LabelQuery
-from fedlabel.services.site.corrections import Correction, correct_label
+from fedlabel.services.site.labels.corrections import Correction, correct_label
 from fedlabel.storage.pool.interface import Frame
 from tests.support.charges import RecordObserver, run_round
 from tests.support.protocol import create_alliance, create_member, get_label_versions, has_query

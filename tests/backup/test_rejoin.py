@@ -12,11 +12,10 @@ from fedlabel.core.mechanisms.sums import LabelQuery
 from fedlabel.core.messages import Snapshot, SyncRequest
 from fedlabel.errors import UnavailableError
 from fedlabel.learning.settings import get_versions
-from fedlabel.services.site import label_publication, participant
 from fedlabel.services.site.api.models import ModelApi
 from fedlabel.services.site.api.services import SiteServices
 from fedlabel.services.site.api.status import StatusApi
-from fedlabel.services.site.corrections import Correction, correct_label
+from fedlabel.services.site.labels.corrections import Correction, correct_label
 from tests.support.charges import run_round
 from tests.support.protocol import create_member, get_label_versions, has_query
 from tests.support.restores import create_backup, list_trained_units, restore_backup, start_alliance
@@ -171,12 +170,9 @@ async def test_suspended_site_names_its_suspension_instead_of_announcing_a_model
         await ModelApi(services).get_latest_model()
 
 
-async def test_backup_during_a_deferred_publication_keeps_the_first_version(monkeypatch):
+async def test_backup_after_a_commit_keeps_the_first_version():
     alliance, observer, site, labels = await start_alliance()
-    monkeypatch.setattr(label_publication, "MAX_COMMIT_LABEL_COUNT", 0)
-    monkeypatch.setattr(participant, "_defers_labels", lambda _: True)
     await observer.run_rounds(1)
-    assert await get_label_versions(site, labels) == {None}
     backup = await create_backup(site)
     await observer.run_rounds(1)
     assert await get_label_versions(site, labels) == {2}

@@ -19,14 +19,11 @@ from fedlabel.operations.backup import create, restore, resume
 from fedlabel.operations.backup.accounts import read_account_table
 from fedlabel.operations.backup.archive import SNAPSHOT_FILE_NAME
 from fedlabel.operations.deployment.organization import create_masking_key
-from fedlabel.services.site.assignments import (
-    DEPARTURE_KEY,
-    REGRESSION_KEY,
-    Assignment,
-    create_assignments,
-)
 from fedlabel.services.site.erasure import Eraser
+from fedlabel.services.site.labels.events import Assignment
+from fedlabel.services.site.labels.guards import DEPARTURE_KEY, REGRESSION_KEY
 from fedlabel.services.site.ledger_replication import LedgerReplicator
+from fedlabel.services.site.queue.picks import create_assignments
 from fedlabel.services.site.state import SiteState
 from fedlabel.services.worker import erased_units
 from fedlabel.services.worker.client.erasure import PoolEraser

@@ -18,8 +18,9 @@ from fedlabel.core.messages import Snapshot, StepRequest, SyncRequest
 from fedlabel.errors import UnavailableError
 from fedlabel.learning.settings import get_versions
 from fedlabel.operations.backup.store import restore_store
-from fedlabel.services.site.assignments import REGRESSION_KEY, iterate_assignments
-from fedlabel.services.site.corrections import Correction, correct_label
+from fedlabel.services.site.labels.assignments import iterate_assignments
+from fedlabel.services.site.labels.corrections import Correction, correct_label
+from fedlabel.services.site.labels.guards import REGRESSION_KEY
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.store.interface import iterate_items
 from tests.support.charges import RecordObserver, list_audit_violations, run_round

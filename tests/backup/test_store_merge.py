@@ -5,19 +5,21 @@ import itertools
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from fedlabel.core import codec
 from fedlabel.core.mechanisms.sums import LabelQuery
 from fedlabel.errors import UnavailableError
-from fedlabel.operations.backup import bulk_writes
 from fedlabel.operations.backup.merge import VERSION_VECTOR_KEY
 from fedlabel.operations.backup.store import restore_store
 from fedlabel.services.protocol.models import Approval, ModelRegistry
-from fedlabel.services.site.assignments import list_recent_labels
-from fedlabel.services.site.corrections import Correction, correct_label
 from fedlabel.services.site.evaluation.held_out import HeldOutSet, read_held_out, write_held_out
+from fedlabel.services.site.labels.assignments import iterate_assignments, list_recent_labels
+from fedlabel.services.site.labels.corrections import Correction, correct_label
+from fedlabel.services.site.labels.pages import PAGE_SUFFIX
 from fedlabel.services.site.state import open_site_log
 from fedlabel.storage.pool.interface import Frame
+from fedlabel.storage.store import interface
 from fedlabel.storage.store.interface import iterate_items
 from fedlabel.storage.store.memory import MemoryStore
 from tests.support.charges import RecordObserver, run_round
@@ -34,7 +36,10 @@ from tests.support.store import FailingStore
 async def read_restored_content(store):
     state = await open_site_log(store).refresh()
     values = {item.key: item.value async for item in iterate_items(store, "labeling/")}
-    return values, state.restore.labels, codec.encode(state.ledger)
+    values = {key: value for key, value in values.items() if not key.endswith(PAGE_SUFFIX)}
+    # Each attempt gives its cancellations new ids.
+    items = [replace(item, event_id=0, revision=0) async for item in iterate_assignments(store, "")]
+    return values, codec.encode(items), state.restore.labels, codec.encode(state.ledger)
 
 
 async def test_restore_that_is_killed_at_any_write_and_repeated_gives_the_same_store(monkeypatch):
@@ -46,7 +51,7 @@ async def test_restore_that_is_killed_at_any_write_and_repeated_gives_the_same_s
     await restore_backup(site, first_backup, replica=observer.replicas["a"])
     await observer.run_rounds(1)
     assert await site.queue.claim("expert")
-    monkeypatch.setattr(bulk_writes, "MAX_TRANSACTION_OPERATIONS", 1)
+    monkeypatch.setattr(interface, "_MAX_PART_SIZE", 1)
     items, contents = await create_backup(site), []
     for write_count in itertools.count():
         store = FailingStore(items)

@@ -14,8 +14,8 @@ from fedlabel.core.mechanisms.sums import LabelQuery
 from fedlabel.core.state import PublicState
 from fedlabel.learning.settings import get_learner
 from fedlabel.services.site import label_sums
-from fedlabel.services.site.assignments import iterate_assignments
-from fedlabel.services.site.corrections import Correction, correct_label
+from fedlabel.services.site.labels.assignments import iterate_assignments
+from fedlabel.services.site.labels.corrections import Correction, correct_label
 from fedlabel.services.site.records import SnapshotRecord
 from fedlabel.tools.faults.checker import check_promises
 from fedlabel.tools.faults.evidence import Generation

@@ -10,7 +10,7 @@ import pytest
 
 from fedlabel import Client
 from fedlabel.errors import ConflictError
-from fedlabel.services.site.assignments import REGRESSION_KEY
+from fedlabel.services.site.labels.guards import REGRESSION_KEY
 from fedlabel.storage.node.config import Role
 from fedlabel.storage.store.etcd import open_store
 from fedlabel.tools.faults.frames import create_upload

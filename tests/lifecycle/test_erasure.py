@@ -9,8 +9,8 @@ import pytest
 from fedlabel.core.mechanisms.draw import DrawQuery
 from fedlabel.errors import ConflictError
 from fedlabel.services.site.api.services import SiteServices
-from fedlabel.services.site.assignments import update_assignments
-from fedlabel.services.site.erasure import _create_tombstone, redact_frames
+from fedlabel.services.site.erasure import redact_frames
+from fedlabel.services.site.labels.tombstones import write_tombstones
 from fedlabel.storage.node.config import Role
 from fedlabel.storage.store.interface import iterate_items
 from fedlabel.storage.tables.frames import FrameBatch
@@ -103,8 +103,7 @@ async def test_queue_sends_no_erased_frame_to_the_store(monkeypatch):
     site, commit, sent_values = alliance.sites["a"], alliance.sites["a"].store.commit, []
     claim = await site.queue.claim("first")
     assignments, _ = await site.queue.list_assignments()
-    assignment_ids = [item.assignment_id for item in assignments]
-    await update_assignments(site.store, assignment_ids, _create_tombstone)
+    await write_tombstones(site.store, [item.frame.unit for item in assignments])
     await SiteServices.release_frames(site)
 
     async def record_commit(expected, writes):

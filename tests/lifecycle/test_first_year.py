@@ -17,7 +17,7 @@ import pytest
 
 from fedlabel import Client
 from fedlabel.operations.cluster.local import LocalCluster
-from fedlabel.services.site.assignments import format_assignment_id
+from fedlabel.services.site.labels.events import format_assignment_id
 from fedlabel.storage.pool.hashing import hash_unit
 from fedlabel.storage.store_server.archiver import THRESHOLD_VARIABLE
 from fedlabel.tools.faults import history as events

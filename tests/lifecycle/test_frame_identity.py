@@ -11,10 +11,12 @@ import pytest
 
 from fedlabel.core import codec
 from fedlabel.errors import ConflictError, InvalidInputError, NotFoundError
-from fedlabel.services.site.assignments import Assignment, create_assignments, format_assignment_id
-from fedlabel.services.site.erasure import Erasure, _create_tombstone
+from fedlabel.services.site.erasure import Erasure
 from fedlabel.services.site.evaluation.held_out import read_held_out, remove_held_out_rows
 from fedlabel.services.site.frame_lookup import is_lookup_current, look_up_frames
+from fedlabel.services.site.labels.events import Assignment, format_assignment_id
+from fedlabel.services.site.labels.tombstones import write_tombstones
+from fedlabel.services.site.queue.picks import create_assignments
 from fedlabel.services.worker.client.pool_client import open_worker_pool
 from fedlabel.services.worker.erased_units import DONE_ERASURE_PREFIX
 from fedlabel.services.worker.frame_registry import add_index_part
@@ -452,7 +454,7 @@ def test_group_erased_by_an_earlier_release_does_not_return(running_cluster, cli
     async def store_legacy_erasure(unit):
         assignment_id, erasure = format_assignment_id(unit), Erasure(unit, "operator", 0, 1, "done")
         async with open_store(get_server_config(running_cluster)) as store:
-            await create_assignments(store, [_create_tombstone(assignment_id, None)])
+            await write_tombstones(store, [unit])
             await store.commit({}, {DONE_ERASURE_PREFIX + assignment_id: codec.encode(erasure)})
 
     asyncio.run(store_legacy_erasure(hash_unit("", "legacy")))

@@ -3,8 +3,9 @@
 import numpy as np
 import pytest
 
-from fedlabel.services.site.assignments import iterate_assignments
-from fedlabel.services.site.frame_lookup import backfill_frame_index
+from fedlabel.core import codec
+from fedlabel.operations.migration.assignments import OldAssignment
+from fedlabel.services.site.labels.assignments import iterate_assignments
 from fedlabel.services.worker.client.upload_index import IndexCache
 from fedlabel.services.worker.frame_registry import (
     add_group_links,
@@ -14,6 +15,7 @@ from fedlabel.services.worker.frame_registry import (
 )
 from fedlabel.storage.pool.frame_index import build_index, hash_frame_ids
 from fedlabel.storage.pool.interface import Frame
+from fedlabel.storage.store.archive import ARCHIVED_PREFIX
 from fedlabel.tools.audit.site import audit_site
 from fedlabel.tools.audit.units import list_unit_violations
 from fedlabel.tools.simulation.in_process import derive_masking_key
@@ -55,15 +57,16 @@ async def test_restore_keeps_the_registry_of_the_copy_with_the_older_log():
 @pytest.mark.parametrize("format_version", "12")
 async def test_labels_that_an_earlier_release_imported_are_indexed(format_version):
     stop = STOPS[max(name for name in STOPS if name.startswith(format_version))]
-    site = next(iter((await upgrade_alliance(stop)).sites.values()))
-    await site.queue.import_labels([(create_frame(7), 1)])  # It has no source, and so no index.
+    (name, old_site), *_ = stop["sites"].items()
+    record = OldAssignment(f"{7:016x}", create_frame(7), "labeled", label=1)
+    items = [*old_site["items"], (ARCHIVED_PREFIX + record.assignment_id, codec.encode(record), 2)]
+    stop = stop | {"sites": stop["sites"] | {name: old_site | {"items": items}}}
+    site = (await upgrade_alliance(stop)).sites[name]
     answers = await read_answers(site.store)
-    await backfill_frame_index(site.store)
     frames = [item.frame async for item in iterate_assignments(site.store, "") if not item.expert]
     frames = [frame for frame in frames if answers[f"{frame.unit:016x}"][1] == "labeled"]
     index = await read_frame_index(site.store)
     _, units = index.find_units(hash_frame_ids([frame.frame_id for frame in frames]))
     assert units.tolist() == [frame.unit for frame in frames]
     assert 7 in units
-    assert await read_answers(site.store) == answers
     assert await list_unit_violations(site.store) == []

@@ -11,8 +11,8 @@ import pytest
 from fedlabel.core.ledger import Ledger
 from fedlabel.errors import ConflictError, UnavailableError
 from fedlabel.services.site.api import imports
-from fedlabel.services.site.imports import IMPORT_WRITE_POLICY
-from fedlabel.services.site.labeling import LabelingQueue
+from fedlabel.services.site.labels.imports import IMPORT_WRITE_POLICY
+from fedlabel.services.site.queue.labeling import LabelingQueue
 from fedlabel.services.web.accounts import Account
 from fedlabel.services.web.fencing import FencedStore, WriteRequest, fence_request
 from fedlabel.services.web.problems import get_status_code

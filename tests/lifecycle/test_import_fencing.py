@@ -7,10 +7,10 @@ import numpy as np
 import pytest
 
 from fedlabel.errors import UnavailableError
-from fedlabel.services.site.assignments import format_assignment_id
-from fedlabel.services.site.corrections import Correction, correct_label
-from fedlabel.services.site.imports import IMPORT_WRITE_POLICY
-from fedlabel.services.site.labeling import LabelingQueue
+from fedlabel.services.site.labels.corrections import Correction, correct_label
+from fedlabel.services.site.labels.events import format_assignment_id
+from fedlabel.services.site.labels.imports import IMPORT_WRITE_POLICY
+from fedlabel.services.site.queue.labeling import LabelingQueue
 from fedlabel.services.web.accounts import Account, AccountRegistry
 from fedlabel.services.web.endpoints import WritePolicy
 from fedlabel.services.web.fencing import ALL_RESOURCES, FencedStore, WriteRequest, fence_request

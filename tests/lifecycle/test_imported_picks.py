@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from fedlabel.core.accounting import FULL_WEIGHT
-from fedlabel.services.site import imports
+from fedlabel.services.site.labels import imports
 from fedlabel.storage.pool.hashing import hash_unit
 from fedlabel.storage.pool.interface import Frame
 from tests.support.charges import run_round

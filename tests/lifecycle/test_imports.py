@@ -3,7 +3,6 @@
 import contextlib
 import math
 
-import msgspec
 import numpy as np
 import pytest
 from hypothesis import given, settings
@@ -11,27 +10,22 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from benchmarks.support.queues import queue_assignments
-from fedlabel.core import codec
 from fedlabel.core.accounts import LabelAccounts
 from fedlabel.errors import ConflictError, UnavailableError
-from fedlabel.services.site import imports
-from fedlabel.services.site.assignments import (
-    IMPORT_COMMIT_PREFIX,
-    Assignment,
-    advance_cutoff,
-    format_assignment_id,
-    mark_labels_published,
-    read_assignments,
-    update_assignments,
-)
-from fedlabel.services.site.corrections import Correction, classify_training, correct_label
 from fedlabel.services.site.label_sums import read_features
-from fedlabel.services.site.labeling import LabelingQueue
+from fedlabel.services.site.labels import imports
+from fedlabel.services.site.labels.assignments import (
+    read_assignments,
+)
+from fedlabel.services.site.labels.corrections import Correction, classify_training, correct_label
+from fedlabel.services.site.labels.events import Assignment, format_assignment_id
+from fedlabel.services.site.labels.training import publish_labels
+from fedlabel.services.site.queue.labeling import LabelingQueue
 from fedlabel.storage.pool.frame_index import EMPTY_INDEX
 from fedlabel.storage.pool.interface import Frame
+from fedlabel.storage.store.archive import ARCHIVED_PREFIX
 from fedlabel.storage.store.memory import MemoryStore
-from tests.support.protocol import create_alliance
-from tests.support.restores import list_trained_units
+from tests.support.labels import cut_off_labels, publish_version, read_training_labels
 
 
 @pytest.fixture(autouse=True, scope="module")
@@ -68,8 +62,9 @@ async def create_site():
     """Units 0 to 19 have published labels, and units 20 to 39 unpublished ones."""
     store = InterruptedStore()
     queue = LabelingQueue(store)
-    await queue.import_labels([(create_frame(unit), 0) for unit in range(40)])
-    await mark_labels_published(store, dict.fromkeys(range(20), 0), version=1)
+    await queue.import_labels([(create_frame(unit), 0) for unit in range(20)])
+    await publish_version(store, 1)
+    await queue.import_labels([(create_frame(unit), 0) for unit in range(20, 40)])
     return store, queue
 
 
@@ -78,18 +73,14 @@ async def run_import(queue, new_count=100):
     return await queue.import_labels(rows, [create_correction(unit, 2) for unit in range(10, 30)])
 
 
-async def read_training_labels(store):
-    return {item.frame.unit: item.label for item in await advance_cutoff(store, b"")}
-
-
 async def classify_picks(queue):
     picks, _ = await queue.list_assignments()
     return [classify_training(pick, LabelAccounts()) for pick in picks]
 
 
 def list_former_answers(assignment):
-    """Import ids and revisions differ between stores."""
-    return [replace(item, import_id=None, saved_revision=0) for item in assignment.history]
+    """Event ids differ between stores."""
+    return [replace(item, event_id=0) for item in assignment.history]
 
 
 async def observe_site(store, queue):
@@ -123,7 +114,7 @@ async def test_failed_import_changes_nothing_and_its_retry_everything(new_count,
     assert await observe_site(store, queue) == after
 
 
-@pytest.mark.parametrize("commit_count", range(2, 7))
+@pytest.mark.parametrize("commit_count", range(1, 5))
 async def test_paused_importer_writes_nothing_after_its_rollback(commit_count):
     store, queue = await create_site()
     before = await observe_site(store, queue)
@@ -143,11 +134,10 @@ async def test_round_during_an_import_trains_on_none_of_it_and_the_next_on_all()
 
     async def run_round():
         store.remaining_commit_count = math.inf
-        labels = await read_training_labels(store)
-        assert labels == dict.fromkeys(range(20, 40), 0)
-        await mark_labels_published(store, labels, version=2)
+        assert await read_training_labels(store) == dict.fromkeys(range(20, 40), 0)
+        await publish_version(store, 2)
 
-    store.interrupt, store.remaining_commit_count = run_round, 4
+    store.interrupt, store.remaining_commit_count = run_round, 3
     await run_import(queue)
     expected = dict.fromkeys(range(10, 30), 2) | dict.fromkeys(range(40, 140), 1)
     assert await read_training_labels(store) == expected
@@ -155,9 +145,9 @@ async def test_round_during_an_import_trains_on_none_of_it_and_the_next_on_all()
 
 async def test_correction_after_the_cutoff_stays_unpublished():
     store, queue = await create_site()
-    labels = await read_training_labels(store)
+    labels = await cut_off_labels(store, 2)
     await correct_label(store, create_correction(25, 1))
-    await mark_labels_published(store, labels, version=2)
+    await publish_labels(store, labels, 2)
     assert await read_training_labels(store) == {25: 1}
     (former,) = (await queue.get_assignment(format_assignment_id(25))).history
     assert (former.label, former.first_model_version, former.replaced_by) == (0, 2, "operator")
@@ -206,51 +196,6 @@ async def test_interrupted_import_labels_all_of_its_picks_or_changes_none(commit
     assert (await queue.get_counts()).unpublished_count == 4
 
 
-async def stage_legacy_import(store, frames):
-    """Write what release d8993fb leaves if an import of label 1 fails before its commit."""
-
-    def stage_record(_, old):
-        is_open = old.state in ("queued", "claimed")
-        return replace(old, state="labeled", label=1, import_id=7) if is_open else None
-
-    lock_type = msgspec.defstruct("LegacyOpenImport", ["import_id", "counts"])
-    lock = lock_type(7, await LabelingQueue(store).get_counts())
-    units = [frame.unit for frame in frames]
-    writes = {
-        "labeling/open_import/lock": codec.encode(lock),
-        "labeling/open_import/units": codec.encode(np.array(units, np.uint64)),
-    }
-    await store.commit({}, writes)
-    await update_assignments(store, list(map(format_assignment_id, units)), stage_record)
-
-
-async def test_rolled_back_legacy_import_leaves_its_picks_cancelled_and_can_be_repeated():
-    store = MemoryStore()
-    queue, frames = LabelingQueue(store), list(map(create_frame, range(3)))
-    picks = [Assignment(format_assignment_id(item.unit), item, "queued", 0, 0) for item in frames]
-    await queue_assignments(store, picks)
-    await queue.claim("expert")
-    await stage_legacy_import(store, frames)
-    await queue.importer.wait_until_idle()
-    assert [item.state for item in (await queue.list_assignments())[0]] == ["cancelled"] * 3
-    assert await classify_picks(queue) == ["full"] * 3
-    assert await queue.claim("expert") is None
-    assert await queue.import_labels([(frame, 1) for frame in frames]) == 3
-    assert (await queue.get_counts()).unpublished_count == 3
-
-
-async def test_failed_legacy_import_keeps_the_answer_of_a_pick():
-    store, frame = MemoryStore(), create_frame(0)
-    queue = LabelingQueue(store)
-    pick = Assignment(format_assignment_id(frame.unit), frame, "queued", 0, 0)
-    await queue_assignments(store, [pick])
-    await queue.save_label((await queue.claim("expert")).assignment_id, "expert", 1)
-    await stage_legacy_import(store, [frame])
-    await queue.importer.wait_until_idle()
-    assert await read_training_labels(store) == {frame.unit: 1}
-    assert await classify_picks(queue) == ["full"]
-
-
 async def test_import_does_not_overwrite_a_concurrent_import_of_a_pick():
     store, frame = MemoryStore(), create_frame(0)
     queue, pick = LabelingQueue(store), Assignment(format_assignment_id(0), frame, "queued", 0, 0)
@@ -266,7 +211,7 @@ def test_normal_row_of_any_frame_contradicts_cannot_label():
     assert imports.is_contradicted(stored, 0, {"another-frame"})
 
 
-async def test_correction_to_normal_replaces_an_answer_between_commit_and_completion():
+async def test_correction_to_normal_replaces_an_answer_between_staging_and_commit():
     store, picked = InterruptedStore(), create_frame(0)
     queue, pick_id = LabelingQueue(store), format_assignment_id(0)
     await queue_assignments(store, [Assignment(pick_id, picked, "queued", 0, 0)])
@@ -274,12 +219,14 @@ async def test_correction_to_normal_replaces_an_answer_between_commit_and_comple
     first = Frame(0, "first", np.ones(2, np.float32))
     source = imports.ImportSource({"first", picked.frame_id}, EMPTY_INDEX, None)
 
-    async def answer_after_commit():
-        if await store.count_keys(IMPORT_COMMIT_PREFIX):
+    page_count = await store.count_keys(ARCHIVED_PREFIX)
+
+    async def answer_after_staging():
+        if await store.count_keys(ARCHIVED_PREFIX) > page_count:
             store.remaining_commit_count = math.inf
             await queue.save_label(pick_id, "expert", 1)
 
-    store.interrupt, store.remaining_commit_count = answer_after_commit, 0
+    store.interrupt, store.remaining_commit_count = answer_after_staging, 0
     await queue.importer.import_labels([(first, 0)], [], source)
     stored = await queue.get_assignment(pick_id)
     assert (stored.label, [former.label for former in stored.history]) == (0, [1])
@@ -297,38 +244,18 @@ async def test_import_that_races_with_the_experts_answer_cancels_nothing():
     assert await classify_picks(queue) == ["full"]
 
 
-async def test_failed_legacy_import_leaves_no_label_of_the_batch_out():
-    alliance = create_alliance()
-    site = alliance.sites["a"]
-    await alliance.run_next_round()
-    old = await site.queue.save_label((await site.queue.claim("x")).assignment_id, "x", None)
-    await alliance.finish_queues()
-    for _ in range(2):
-        await alliance.run_next_round()
-    labels = (await alliance.finish_queues())["a"]
-    assert len({item.round_index for item in labels}) == 2
-    latest = max(labels, key=lambda item: item.round_index)
-    await stage_legacy_import(site.store, [old.frame, latest.frame])
-    await site.queue.importer.wait_until_idle()
-    labels.append(await correct_label(site.store, Correction(old.assignment_id, 1, "operator", 0)))
-    assert (await alliance.run_next_round()).model_version
-    records = await site.participant.log.list_retained_records(0, site.participant.log.record_count)
-    assert list_trained_units(records) >= {item.frame.unit for item in labels}
-
-
 async def test_correction_by_another_frame_changes_only_the_features_of_its_class():
     store, queue = await create_site()
-    zeros, sibling = np.zeros(1, np.int64), Frame(1, "sibling", np.full(2, 9, np.float32))
-    normal, defect = (
-        LabelAccounts(np.ones(1, np.uint64), labels=zeros + label) for label in (0, 1)
-    )
+    sibling = Frame(25, "sibling", np.full(2, 9, np.float32))
+    normal = await cut_off_labels(store)
     cached = await read_features(store, normal, {})
-    correction = create_correction(1, 1)._replace(frame=sibling)
+    correction = create_correction(25, 1)._replace(frame=sibling)
     store.remaining_commit_count = 3
     with pytest.raises(UnavailableError):
         await queue.import_labels([], [correction])
-    assert (await queue.get_assignment(correction.assignment_id)).frame.frame_id == "frame-1"
+    assert (await queue.get_assignment(correction.assignment_id)).frame.frame_id == "frame-25"
     store.remaining_commit_count = math.inf
     await queue.import_labels([], [correction])
-    assert (await read_features(store, defect, cached))[1, 1].tolist() == [9, 9]
-    assert (await read_features(store, normal, {}))[1, 0].tolist() == [1, 1]
+    for labels, cache, expected in (await cut_off_labels(store), cached, 9), (normal, {}, 25):
+        features = await read_features(store, labels, cache)
+        assert [row.tolist() for key, row in features.items() if key[0] == 25] == [[expected] * 2]

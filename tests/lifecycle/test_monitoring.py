@@ -12,7 +12,6 @@ from fedlabel.learning.model.contradictions import ScoredLabels, find_contradict
 from fedlabel.learning.model.embedding import Embedding
 from fedlabel.learning.model.encoder import create_encoder
 from fedlabel.services.protocol import models
-from fedlabel.services.site.assignments import Assignment
 from fedlabel.services.site.erasure import redact_frames
 from fedlabel.services.site.evaluation.drift import MAX_DISTANCE, measure_drift
 from fedlabel.services.site.evaluation.held_out import (
@@ -22,6 +21,7 @@ from fedlabel.services.site.evaluation.held_out import (
     write_held_out,
 )
 from fedlabel.services.site.evaluation.version_scores import VersionScorer
+from fedlabel.services.site.labels.events import Assignment
 from fedlabel.services.worker.client import defect_search
 from fedlabel.storage.pool.defect_ranking import rank_shard_frames
 from fedlabel.storage.pool.interface import Frame, PoolView

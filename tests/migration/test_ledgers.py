@@ -124,6 +124,8 @@ async def test_old_backup_is_restored_with_an_old_ledger_replica(name, tmp_path)
         migrate_ledger_files(tmp_path, lambda: alliance.federation)
     (replica,) = LedgerFiles(tmp_path).read_replicas()
     expected = site.participant.log.state.ledger
+    no_ids = np.zeros(0, np.int64)  # A worker has no events.
+    expected = replace(expected, labels=replace(expected.labels, event_ids=no_ids))
     for column in "units", "labels":
         assert codec.encode(getattr(replica.ledger, column)) == codec.encode(
             getattr(expected, column)

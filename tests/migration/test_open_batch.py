@@ -20,20 +20,17 @@ from fedlabel.operations.migration import labeling
 from fedlabel.operations.migration.ledger import compute_old_budgets
 from fedlabel.operations.migration.old_log import decode_value, find_old_log
 from fedlabel.operations.migration.stores import migrate_site_store
-from fedlabel.services.site import imports
-from fedlabel.services.site.assignments import (
-    ASSIGNMENT_PREFIX,
-    create_writes,
-    format_assignment_id,
-)
+from fedlabel.services.site.labels.assignments import read_assignments
+from fedlabel.services.site.labels.events import format_assignment_id
 from fedlabel.services.site.slot_queue import SLOT_PREFIX
 from fedlabel.services.site.state import open_site_log
 from fedlabel.storage.node.checked_files import write_checked_file
+from fedlabel.storage.store.archive import ARCHIVED_PREFIX
 from fedlabel.storage.store.interface import iterate_items
 from fedlabel.storage.store.log import ReplicatedLog
 from fedlabel.storage.store.memory import MemoryStore
 from tests.support.charges import RecordObserver, list_audit_violations, run_round
-from tests.support.old_releases import STOPS, list_items, upgrade_alliance
+from tests.support.old_releases import STOPS, list_items, list_old_records, upgrade_alliance
 from tests.support.protocol import get_label_versions, label_queue, list_assignments
 
 
@@ -153,24 +150,23 @@ async def test_labels_of_a_cancelled_batch_keep_their_reduced_norms():
     assert accounts.weights[accounts.versions == version].max() <= FULL_WEIGHT / (2 * len(labels))
 
 
-async def test_open_import_is_rolled_back_and_its_pick_stays_queued(monkeypatch):
-    monkeypatch.setattr(imports, "LOCK_TIMEOUT_SECONDS", 0)
+async def test_open_import_is_rolled_back_and_its_pick_stays_queued():
     site = (await upgrade_alliance(STOPS["3-open_import"])).sites["c"]
     expected = (await upgrade_alliance(STOPS["3-mid_batch"])).sites["c"]
-    assert await site.store.get(ASSIGNMENT_PREFIX + format_assignment_id(1))
-    await site.queue.importer.wait_until_idle()
-    assert not await site.store.get(ASSIGNMENT_PREFIX + format_assignment_id(1))
+    old_records = list_old_records(list_items(STOPS["3-open_import"]["sites"]["c"]))
+    assert 1 in {item.frame.unit for item in old_records}
+    assert not await read_assignments(site.store, [format_assignment_id(1)])
     assert len(await label_queue(site)) == len(await label_queue(expected)) > 0
 
 
 async def test_failed_import_that_removed_a_pick_counts_as_a_cancellation():
     """Imports of d8993fb labeled their picks before the commit."""
-    store = MemoryStore(list_items(STOPS["3-mid_batch"]["sites"]["b"]))
-    picks = await labeling.read_untrained_picks(store)
+    store = MemoryStore(items := list_items(STOPS["3-mid_batch"]["sites"]["b"]))
+    picks = [item for item in list_old_records(items) if not item.first_model_version]
+    picks = [item for item in picks if item.round_index is not None]
     pick = next(item for item in picks if item.state == "queued")
-    await store.commit(
-        {}, create_writes(pick, replace(pick, state="labeled", label=1, import_id=7))
-    )
+    value = codec.encode(replace(pick, state="labeled", label=1, import_id=7))
+    await store.commit({}, {ARCHIVED_PREFIX + pick.assignment_id: value})
     await migrate_site_store(store, "b")
     weights = (await open_site_log(store).refresh()).ledger.reduced_weights.weights
     assert len(weights) == len(picks) and weights.sum() <= FULL_WEIGHT / 2
@@ -188,10 +184,7 @@ async def test_obsolete_keys_are_deleted():
         [item for site in alliance.sites.values() async for item in iterate_items(site.store, "")]
     )
     assert {"cancellations", "idle_slots"} <= old
-    assert new <= {
-        *("assignments", "claims", "cutoff", "discarded", "published", "queue"),
-        *("recorded_version", "slots", "turns", "unpublished"),
-    }
+    assert new <= {"assignments", "claims", "cutoff", "slots", "turns"}
 
 
 async def test_claim_from_a_closed_batch_delays_no_version_and_can_be_answered():

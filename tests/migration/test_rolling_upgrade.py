@@ -14,7 +14,7 @@ import tomli_w
 
 from fedlabel.operations.cluster.local import LocalCluster
 from fedlabel.operations.cluster.ports import allocate_ports
-from fedlabel.services.site.assignments import iterate_assignments
+from fedlabel.services.site.labels.assignments import iterate_assignments
 from fedlabel.storage.node.config import Role
 from fedlabel.storage.store.etcd import open_store
 from fedlabel.tools.faults import history as events

@@ -14,6 +14,7 @@ from unittest import mock
 import msgspec
 from fedlabel.core.mechanisms.reservation import ReservationQuery
 from fedlabel.services.site.cancellation import cancel_unanswered_picks
+from fedlabel.services.site.imports import LabelImporter
 from msgspec.structs import replace
 
 from fedlabel.core import codec
@@ -23,7 +24,6 @@ from fedlabel.learning.model.classifier import predict_probabilities
 from fedlabel.operations.backup.alliance import read_checkpoint
 from fedlabel.operations.backup.bulk_writes import delete_prefix
 from fedlabel.operations.backup.store import restore_store
-from fedlabel.services.site.imports import LabelImporter
 from fedlabel.services.site.ledger_replication import create_replica
 from fedlabel.storage.store.interface import iterate_items
 from fedlabel.storage.store.log import ReplicatedLog

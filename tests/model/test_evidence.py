@@ -7,10 +7,10 @@ from fedlabel.learning.model import decisions
 from fedlabel.learning.model.classifier import Classifier, predict_probabilities
 from fedlabel.learning.model.embedding import Embedding
 from fedlabel.learning.model.novelty import MIN_SAMPLE_COUNT, fit_pool_profile
-from fedlabel.services.site.assignments import Assignment
 from fedlabel.services.site.evaluation import local_fits
 from fedlabel.services.site.evaluation.held_out import HeldOutSet
 from fedlabel.services.site.evaluation.version_scores import VersionScorer
+from fedlabel.services.site.labels.events import Assignment
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.store.memory import MemoryStore
 

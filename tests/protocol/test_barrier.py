@@ -8,8 +8,8 @@ from msgspec.structs import replace
 
 from fedlabel.core.mechanisms.barrier import BarrierQuery
 from fedlabel.core.mechanisms.sums import LabelQuery
-from fedlabel.services.site.assignments import cancel_unanswered_picks
-from fedlabel.services.site.corrections import Correction, correct_label
+from fedlabel.services.site.labels.corrections import Correction, correct_label
+from fedlabel.services.site.queue.picks import cancel_unanswered_picks
 from fedlabel.storage.pool.interface import Frame
 from tests.support.protocol import (
     MIDNIGHT,

@@ -14,9 +14,11 @@ from fedlabel.core.federation import SECONDS_PER_DAY, Shift
 from fedlabel.core.mechanisms.draw import DrawQuery
 from fedlabel.errors import EarlyClaimError
 from fedlabel.learning.calendars import get_frame_seconds
+from fedlabel.operations.backup.bulk_writes import delete_prefix
 from fedlabel.services.site import participant
-from fedlabel.services.site.assignments import cancel_unanswered_picks, create_writes
+from fedlabel.services.site.queue.picks import cancel_unanswered_picks
 from fedlabel.services.site.slot_queue import Slot, Turns
+from fedlabel.storage.store.archive import ARCHIVED_PREFIX
 from tests.support.protocol import (
     MIDNIGHT,
     create_alliance,
@@ -247,6 +249,7 @@ async def test_continuous_imports_never_make_a_site_repeat_its_draw(monkeypatch)
 async def test_import_states_the_weight_of_a_filler_whose_assignment_was_lost():
     _, site, _ = await open_batch()
     filler = next(item for item in await label_queue(site) if item.weight < FULL_WEIGHT)
-    await site.store.commit({}, dict.fromkeys(create_writes(None, filler)))
+    for prefix in "labels/", ARCHIVED_PREFIX:
+        await delete_prefix(site.store, prefix)
     assert await import_units(site, [filler.frame.unit]) == (1, [])
     assert (await site.queue.get_assignment(filler.assignment_id)).weight == filler.weight

@@ -7,7 +7,7 @@ import pytest
 
 from fedlabel.errors import ConflictError, UnavailableError
 from fedlabel.services.site import participant
-from fedlabel.services.site.assignments import format_assignment_id
+from fedlabel.services.site.labels.events import format_assignment_id
 from fedlabel.services.site.round_outputs import write_round_outputs
 from tests.support.protocol import create_alliance, label_queue
 

@@ -14,21 +14,20 @@ from fedlabel.errors import ConflictError
 from fedlabel.learning.settings import get_learner
 from fedlabel.services.site.api.corrections import CorrectionApi, CorrectionRequest
 from fedlabel.services.site.api.queue import CancellationRequest, QueueApi
-from fedlabel.services.site.assignments import (
-    advance_cutoff,
-    cancel_unanswered_picks,
-    format_assignment_id,
-    mark_labels_published,
+from fedlabel.services.site.labels.assignments import (
     read_assignments,
-    update_assignments,
 )
-from fedlabel.services.site.corrections import Correction, correct_label
-from fedlabel.services.site.erasure import _create_tombstone
-from fedlabel.services.site.labeling import LabelingQueue
+from fedlabel.services.site.labels.corrections import Correction, correct_label
+from fedlabel.services.site.labels.events import format_assignment_id
+from fedlabel.services.site.labels.tombstones import write_tombstones
+from fedlabel.services.site.labels.training import publish_labels
+from fedlabel.services.site.queue.labeling import LabelingQueue
+from fedlabel.services.site.queue.picks import cancel_unanswered_picks
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.store.memory import MemoryStore
 from fedlabel.tools.audit.site import audit_site
 from fedlabel.tools.simulation.in_process import derive_masking_key
+from tests.support.labels import cut_off_labels, publish_version
 from tests.support.protocol import (
     create_alliance,
     label_queue,
@@ -78,7 +77,7 @@ async def test_corrections_with_4096_features_are_imported_and_published():
             for unit in units
         ]
         await queue.import_labels([], corrections)
-    await mark_labels_published(store, dict.fromkeys(units, 2), version=1)
+    await publish_version(store, 1)
     stored, _ = await queue.list_labels()
     assert [(item.label, item.first_model_version) for item in stored] == [(2, 1)] * len(units)
 
@@ -123,7 +122,8 @@ async def test_group_with_4096_features_takes_50_corrections_that_name_other_fra
     for index, frame in enumerate(frames[1:], start=1):
         correction = Correction(format_assignment_id(1), index % 2, "operator", 0, frame)
         await queue.import_labels([], [correction])
-    (stored,) = await advance_cutoff(store, b"")
+    (stored,) = await read_assignments(store, [format_assignment_id(1)])
+    assert (await cut_off_labels(store)).event_ids.tolist() == [stored.event_id]
     assert (len(stored.history), stored.frame.features[0]) == (50, 50)
 
 
@@ -142,11 +142,14 @@ async def correct_through_api(site, assignment_id, label):
         return await CorrectionApi(services).correct_label(account, assignment_id, body)
 
 
-def get_trained_answer(site, unit):
+async def get_trained_answer(site, unit):
     """Return the class and the correction count with which `unit` is in the label sums."""
     accounts = site.participant.log.state.ledger.labels
     (row,), (is_active,) = accounts.find_rows(np.array([unit], np.uint64))
-    return (accounts.labels[row], accounts.correction_counts[row]) if is_active else None
+    if not is_active:
+        return None
+    answers = (await site.queue.get_assignment(format_assignment_id(unit))).list_answers()
+    return accounts.labels[row], [item.event_id for item in answers].index(accounts.event_ids[row])
 
 
 @pytest.mark.parametrize("is_late", [False, True])
@@ -161,7 +164,7 @@ async def test_correction_reports_full_only_if_no_round_trains_on_the_former_lab
     alliance.intercept = None
     await task
     expected = ("partial", item.label) if is_late else ("full", 1 - item.label)
-    assert (result.training, get_trained_answer(site, item.frame.unit)[0]) == expected
+    assert (result.training, (await get_trained_answer(site, item.frame.unit))[0]) == expected
 
 
 async def test_correction_keeps_an_answer_that_an_expert_replaced_before_the_cutoff():
@@ -172,7 +175,7 @@ async def test_correction_keeps_an_answer_that_an_expert_replaced_before_the_cut
     result = await correct_through_api(site, item.assignment_id, name)
     alliance.intercept = None
     await task
-    assert get_trained_answer(site, item.frame.unit) == (replacement, 0)
+    assert await get_trained_answer(site, item.frame.unit) == (replacement, 0)
     assert result.training == "partial"
 
 
@@ -185,12 +188,12 @@ async def test_round_trains_on_no_answer_that_was_saved_after_its_prepare_phase(
     assert (await correct_through_api(site, format_assignment_id(1), "defect")).training == "full"
     alliance.intercept = None
     await task
-    assert get_trained_answer(site, item.frame.unit) == (item.label, 0)
-    assert get_trained_answer(site, 1) is None
+    assert await get_trained_answer(site, item.frame.unit) == (item.label, 0)
+    assert await get_trained_answer(site, 1) is None
     await alliance.finish_queues()
     await alliance.run_next_round()
-    assert get_trained_answer(site, item.frame.unit) == (item.label, 4)
-    assert get_trained_answer(site, 1) == (1, 1)
+    assert await get_trained_answer(site, item.frame.unit) == (item.label, 4)
+    assert await get_trained_answer(site, 1) == (1, 1)
 
 
 @pytest.mark.parametrize("is_trained_between", [False, True])
@@ -227,8 +230,9 @@ async def test_label_that_returns_to_its_class_is_trained_with_its_new_frame(
 async def test_erased_label_records_a_version_that_is_published_afterwards():
     store, assignment_id = MemoryStore(), format_assignment_id(1)
     await LabelingQueue(store).import_labels([(Frame(1, "a", np.ones(4, np.float32)), 0)])
-    await update_assignments(store, [assignment_id], _create_tombstone)
-    await mark_labels_published(store, {1: 0}, version=3)
+    labels = await cut_off_labels(store, 3)
+    await write_tombstones(store, [1])
+    await publish_labels(store, labels, 3)
     (stored,) = await read_assignments(store, [assignment_id])
     assert (stored.state, stored.first_model_version) == ("erased", 3)
 

@@ -4,8 +4,9 @@ import numpy as np
 import pytest
 
 from fedlabel.errors import ConflictError, ForbiddenError, NotFoundError
-from fedlabel.services.site import assignments
-from fedlabel.services.site.labeling import LabelingQueue
+from fedlabel.services.site.labels import assignments
+from fedlabel.services.site.labels.guards import REGRESSION_KEY
+from fedlabel.services.site.queue.labeling import LabelingQueue
 from fedlabel.storage.pool.hashing import hash_unit
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.store.memory import MemoryStore
@@ -92,7 +93,7 @@ async def test_regression_stops_claims_and_saves_that_skip_the_read(alliance):
     site = alliance.sites["a"]
     await site.queue.save_label((await site.queue.claim("x")).assignment_id, "x", 0)
     assignment = await site.queue.claim("y")
-    await site.store.commit({}, {assignments.REGRESSION_KEY: b"1"})
+    await site.store.commit({}, {REGRESSION_KEY: b"1"})
     with pytest.raises(ConflictError, match="restore"):
         await site.queue.claim("x")
     with pytest.raises(ConflictError, match="restore"):

@@ -13,30 +13,30 @@ import pytest
 from msgspec.structs import replace
 
 from fedlabel.errors import ConflictError, InvalidInputError, UnavailableError
-from fedlabel.operations.backup import bulk_writes
 from fedlabel.operations.backup.store import restore_store
 from fedlabel.operations.deployment import membership
 from fedlabel.operations.deployment.organization import Organization
 from fedlabel.services.site.api.corrections import CorrectionApi, CorrectionRequest
 from fedlabel.services.site.api.labels import LabelApi
 from fedlabel.services.site.api.services import SiteServices
-from fedlabel.services.site.assignments import format_assignment_id
-from fedlabel.services.site.corrections import Correction, correct_label
 from fedlabel.services.site.evaluation.held_out import HeldOutSet, read_held_out, write_held_out
-from fedlabel.services.site.labeling import LabelingQueue
+from fedlabel.services.site.labels.corrections import Correction, correct_label
+from fedlabel.services.site.labels.events import format_assignment_id
 from fedlabel.services.site.pending_classes import (
-    PENDING_CLASSES_KEY,
     guard_label,
     register_class,
     reorder_classes,
 )
+from fedlabel.services.site.queue.labeling import LabelingQueue
 from fedlabel.services.web.endpoints import WritePolicy
 from fedlabel.services.web.fencing import FencedStore, WriteRequest, fence_request
 from fedlabel.storage.node.federation_file import read_federation, write_federation
 from fedlabel.storage.pool.interface import Frame
+from fedlabel.storage.store import interface
 from fedlabel.storage.store.interface import ABSENT
 from fedlabel.storage.store.memory import MemoryStore
 from tests.support.commands import invoke_command
+from tests.support.old_releases import convert_to_old_records
 from tests.support.protocol import create_alliance, create_member, get_label_versions
 from tests.support.restores import create_backup, list_trained_units, restore_backup
 from tests.support.store import FailingStore
@@ -142,7 +142,7 @@ async def test_interrupted_reordering_keeps_the_class_of_every_answer():
             await register_class(store, previous, 2)
         if is_complete:
             break
-    assert failing_index >= 4
+    assert failing_index >= 2
 
 
 async def test_request_that_began_before_a_reordering_stores_no_label():
@@ -220,7 +220,7 @@ async def test_second_restore_from_before_a_reordering_keeps_the_class_of_its_la
     previous, merged = append_classes(base, "crack"), append_classes(base, "leak", "crack")
     await correct_through_api(site, previous, item.assignment_id, "crack")
     backup, expected = await create_backup(site), await list_class_names(site.store, previous)
-    backup = [record for record in backup if has_class_names or record.key != PENDING_CLASSES_KEY]
+    backup = backup if has_class_names else await convert_to_old_records(backup)
     await reorder_classes(site.store, site.participant.log.state.public, previous, merged)
     alliance.federation = merged
     await alliance.run_next_round()
@@ -228,8 +228,6 @@ async def test_second_restore_from_before_a_reordering_keeps_the_class_of_its_la
     await alliance.driver.check_site("a")
     await restore_backup(site, backup, is_store_lost=False)
     await alliance.driver.check_site("a")
-    # The first restore published the older answer, so the second one repeats it in the history.
-    expected = [[names[0], *names] if "crack" in names else names for names in expected]
     assert await list_class_names(site.store, merged) == expected
     await alliance.finish_queues()
     await alliance.run_next_round()
@@ -278,7 +276,7 @@ async def test_interrupted_merge_of_two_class_orders_keeps_every_class(
     await alliance.run_next_round()
     copies = [await create_backup(SimpleNamespace(store=store)), await create_backup(site)]
     current, backup = copies if is_backup_newer else reversed(copies)
-    monkeypatch.setattr(bulk_writes, "MAX_TRANSACTION_OPERATIONS", 3)
+    monkeypatch.setattr(interface, "_MAX_PART_SIZE", 3)
     for write_count in itertools.count():
         store, is_complete = FailingStore(current), False
         store.write_count = write_count

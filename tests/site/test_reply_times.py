@@ -7,12 +7,11 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
+from fedlabel.core import codec
 from fedlabel.core.federation import TimingSettings
-from fedlabel.services.site.assignments import (
-    LAST_ERASURE_KEY,
-    UNPUBLISHED_PREFIX,
-    format_assignment_id,
-)
+from fedlabel.services.site.labels.events import format_assignment_id
+from fedlabel.services.site.labels.guards import LAST_ERASURE_KEY
+from fedlabel.services.site.labels.pages import PAGE_SUFFIX
 from fedlabel.storage.node.resources import CpuMonitor
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.store.memory import MemoryStore
@@ -25,6 +24,11 @@ READ_SECONDS = 4.0
 WRITE_SECONDS = 15.0
 """Both are for `LABEL_COUNT` records, which stand for a label file of 50,000 rows in etcd."""
 RESCAN_SECONDS = 0.8
+
+
+def count_events(pairs):
+    pages = (value for key, value in pairs if value and key.endswith(PAGE_SUFFIX))
+    return sum(len(codec.decode(page, list)) for page in pages)
 
 
 class SlowStore(MemoryStore):
@@ -40,14 +44,13 @@ class SlowStore(MemoryStore):
         async with self._busy_lock:
             await asyncio.sleep(seconds / LABEL_COUNT)
 
-    async def list_items(self, prefix, **options):
-        items = await super().list_items(prefix, **options)
-        await self.delay_request(self.read_seconds * len(items) * (prefix == UNPUBLISHED_PREFIX))
+    async def get_many(self, keys):
+        items = await super().get_many(keys)
+        await self.delay_request(self.read_seconds * count_events(x[:2] for x in items if x))
         return items
 
     async def commit(self, expected, writes):
-        record_count = sum(key.startswith(UNPUBLISHED_PREFIX) for key in writes)
-        await self.delay_request(WRITE_SECONDS * (1 + record_count))
+        await self.delay_request(WRITE_SECONDS * (1 + count_events(writes.items())))
         return await super().commit(expected, writes)
 
 
@@ -163,17 +166,12 @@ def test_standby_repeats_no_held_request_and_replaces_a_dead_coordinator(run):
     run(run_rounds())
 
 
-@pytest.mark.parametrize("has_background_task", [True, False])
-def test_restarted_server_records_the_version_of_an_import(run, has_background_task):
+def test_restarted_server_records_the_version_of_an_import(run):
     alliance = run(create_alliance_with_import())
     run(run_training_round(alliance))
     site, version = alliance.sites["a"], alliance.driver.log.state.lineage.version
     site.participant = site.create_participant()
-    if has_background_task:
-        run(site.participant.follow_log())
-        run(site.participant.publish_deferred_labels())
-    else:
-        run(run_training_round(alliance))
+    run(run_training_round(alliance))
     ids = map(format_assignment_id, range(1, LABEL_COUNT + 1))
     assert {run(site.queue.get_assignment(key)).first_model_version for key in ids} == {version}
     records = run(read_site_records(site))

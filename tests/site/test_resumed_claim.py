@@ -5,8 +5,8 @@ import numpy as np
 import pytest
 
 from benchmarks.support.queues import queue_assignments
-from fedlabel.services.site.assignments import Assignment, format_assignment_id
-from fedlabel.services.site.labeling import LabelingQueue
+from fedlabel.services.site.labels.events import Assignment, format_assignment_id
+from fedlabel.services.site.queue.labeling import LabelingQueue
 from fedlabel.services.site.rollback import GuardedStore, RollbackError
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.store.memory import MemoryStore

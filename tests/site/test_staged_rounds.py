@@ -11,7 +11,7 @@ from fedlabel.core.mechanisms.draw import DrawQuery
 from fedlabel.core.mechanisms.sums import LabelQuery
 from fedlabel.errors import UnavailableError
 from fedlabel.services.coordinator.scheduler import Scheduler
-from fedlabel.services.site.assignments import format_assignment_id
+from fedlabel.services.site.labels.events import format_assignment_id
 from fedlabel.storage.node.resources import CpuMonitor
 from fedlabel.tools.faults.schedules.virtual_time import VirtualTimeLoop
 from tests.support.protocol import (

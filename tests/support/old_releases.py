@@ -6,12 +6,16 @@ from unittest import mock
 
 import msgspec
 
+from fedlabel.core import codec
 from fedlabel.core.federation import Federation
 from fedlabel.operations.migration import labeling
+from fedlabel.operations.migration.assignments import OldAssignment
 from fedlabel.operations.migration.old_log import decode_value
 from fedlabel.operations.migration.stores import migrate_alliance_store, migrate_site_store
-from fedlabel.services.site.assignments import iterate_assignments
+from fedlabel.services.site.labels.assignments import iterate_assignments
+from fedlabel.storage.store.archive import ARCHIVED_PREFIX
 from fedlabel.storage.store.interface import Item
+from fedlabel.storage.store.memory import MemoryStore
 from tests.support.commands import REPOSITORY
 from tests.support.protocol import create_alliance
 
@@ -33,6 +37,28 @@ STOPS = read_stops(1) | read_stops(2) | read_stops(3)
 
 def list_items(organization):
     return [Item(*fields) for fields in organization["items"]]
+
+
+def list_old_records(items):
+    values = (item.value for item in items if item.key.startswith(ARCHIVED_PREFIX))
+    return [codec.decode(value, OldAssignment) for value in values]
+
+
+def read_old_answers(items):
+    """Omit what an uncommitted import has created."""
+    keys = {item.key for item in items}
+    return {
+        item.assignment_id: (item.frame.frame_id, item.state, item.label, item.first_model_version)
+        for item in list_old_records(items)
+        if not item.import_id or f"labeling/imports/{item.import_id:016x}" in keys
+    }
+
+
+async def convert_to_old_records(items):
+    """Return `items` with the labels as release 0.3.0 stored them, which named no class."""
+    assignments = [item async for item in iterate_assignments(MemoryStore(items), "")]
+    kept = [item for item in items if not item.key.startswith(("labels/", ARCHIVED_PREFIX))]
+    return kept + [Item(ARCHIVED_PREFIX + x.assignment_id, codec.encode(x), 2) for x in assignments]
 
 
 async def read_answers(store):
@@ -57,7 +83,7 @@ async def upgrade_alliance(stop):
     alliance.time = max(alliance.time, alliance.driver.log.state.batch.first_test_time)
     for name, site in alliance.sites.items():
         site.store.__init__(list_items(stop["sites"][name]))
-        answers = await read_answers(site.store)
+        answers = read_old_answers(list_items(stop["sites"][name]))
         with mock.patch.object(labeling, "time", mock.Mock(time=lambda: alliance.time)):
             await migrate_site_store(site.store, name)
         assert await read_answers(site.store) == answers

@@ -10,8 +10,8 @@ import pytest
 from benchmarks.support.queues import queue_assignments
 from fedlabel.errors import UnavailableError
 from fedlabel.services.site.api import claims, images
-from fedlabel.services.site.assignments import Assignment
-from fedlabel.services.site.labeling import LabelingQueue
+from fedlabel.services.site.labels.events import Assignment
+from fedlabel.services.site.queue.labeling import LabelingQueue
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.store.memory import MemoryStore
 

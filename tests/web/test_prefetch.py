@@ -11,8 +11,8 @@ from PIL import Image
 from benchmarks.support.queues import queue_assignments
 from fedlabel.errors import ForbiddenError
 from fedlabel.services.site.api import images
-from fedlabel.services.site.assignments import Assignment
-from fedlabel.services.site.labeling import LabelingQueue
+from fedlabel.services.site.labels.events import Assignment
+from fedlabel.services.site.queue.labeling import LabelingQueue
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.store.memory import MemoryStore
 

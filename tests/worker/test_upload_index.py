@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from fedlabel.errors import UnavailableError
-from fedlabel.services.site.imports import ImportSource, LabelImporter
+from fedlabel.services.site.labels.imports import ImportSource, LabelImporter
 from fedlabel.services.worker import frame_registry
 from fedlabel.services.worker.client.ingestion import Ingestor
 from fedlabel.services.worker.frame_registry import (

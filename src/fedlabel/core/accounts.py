@@ -78,14 +78,14 @@ class LabelAccounts(_Accounts, frozen=True):
     labels: np.ndarray = np.zeros(0, np.int64)
     versions: np.ndarray = np.zeros(0, np.int64)
     """The model version that the label, or its last correction, entered."""
-    correction_counts: np.ndarray = np.zeros(0, np.int64)
-    """The corrections up to the label, which identify its frame. Earlier releases stored none."""
+    event_ids: np.ndarray = np.zeros(0, np.int64)
+    """The immutable event that holds the label and its frame. The default is 0, for unknown."""
     weights: np.ndarray = np.zeros(0, np.int16)
     """Out of `FULL_WEIGHT`, which is the default."""
 
     def __post_init__(self) -> None:
-        if not len(self.correction_counts):
-            force_setattr(self, "correction_counts", np.zeros(len(self.units), np.int64))
+        if not len(self.event_ids):
+            force_setattr(self, "event_ids", np.zeros(len(self.units), np.int64))
         if not len(self.weights):
             force_setattr(self, "weights", np.full(len(self.units), FULL_WEIGHT, np.int16))
 
@@ -94,7 +94,7 @@ class LabelAccounts(_Accounts, frozen=True):
         table = self.add_rows(new)
         rows, _ = table.find_rows(new.units)
         table.labels[rows], table.versions[rows] = new.labels, new.versions
-        table.correction_counts[rows] = new.correction_counts
+        table.event_ids[rows] = new.event_ids
         return table
 
 

@@ -25,7 +25,7 @@ def omit_a_label_from_training():
 
 def share_claims_between_experts():
     """P2: every twentieth claim is answered from a cache that is not keyed by expert."""
-    from fedlabel.services.site.labeling import LabelingQueue
+    from fedlabel.services.site.queue.labeling import LabelingQueue
 
     claim, results = LabelingQueue.claim, []
 
@@ -105,7 +105,7 @@ def fail_once_for_a_new_class():
 
 def drop_corrections():
     """Corrections: an import acknowledges them, but stores only its new labels."""
-    from fedlabel.services.site.imports import LabelImporter
+    from fedlabel.services.site.labels.imports import LabelImporter
 
     import_labels = LabelImporter.import_labels
     LabelImporter.import_labels = lambda self, rows, _, *args: import_labels(self, rows, [], *args)

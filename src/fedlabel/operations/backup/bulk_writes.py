@@ -2,11 +2,7 @@
 
 from collections.abc import Mapping
 
-from fedlabel.storage.store.interface import (
-    MAX_TRANSACTION_BYTES,
-    MAX_TRANSACTION_OPERATIONS,
-    Store,
-)
+from fedlabel.storage.store.interface import Store, split_writes
 
 _MAX_CHARACTER = "\U0010ffff"
 
@@ -16,16 +12,5 @@ async def delete_prefix(store: Store, prefix: str) -> None:
 
 
 async def write_in_batches(store: Store, writes: Mapping[str, bytes | None]) -> None:
-    batch: dict[str, bytes | None] = {}
-    byte_count = 0
-    for key, value in writes.items():
-        item_bytes = len(key.encode()) + len(value or b"")
-        if (
-            len(batch) == MAX_TRANSACTION_OPERATIONS
-            or byte_count + item_bytes > MAX_TRANSACTION_BYTES
-        ):
-            await store.commit({}, batch)
-            batch, byte_count = {}, 0
-        batch[key] = value
-        byte_count += item_bytes
-    await store.commit({}, batch)
+    for part in split_writes(writes):
+        await store.commit({}, part)

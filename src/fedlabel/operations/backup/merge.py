@@ -1,20 +1,10 @@
-"""Compares two copies of a site store, record by record, and selects the newer one of each."""
+"""Compares two copies of a site store, and selects the newer of each record that can change."""
 
 from collections.abc import Callable, Iterable
-
-from msgspec.structs import replace
 
 from fedlabel.core import codec
 from fedlabel.operations.backup.unreadable import UnreadableRecords
 from fedlabel.services.protocol.models import decode_approval_time
-from fedlabel.services.site.assignments import (
-    ANSWERED_STATES,
-    ASSIGNMENT_PREFIX,
-    GENERATION_KEY,
-    Assignment,
-    format_assignment_id,
-    read_assignments,
-)
 from fedlabel.services.site.evaluation.held_out import (
     HELD_OUT_KEY,
     decode_write_time,
@@ -22,6 +12,9 @@ from fedlabel.services.site.evaluation.held_out import (
     remove_held_out_rows,
     write_held_out,
 )
+from fedlabel.services.site.labels.assignments import read_assignments
+from fedlabel.services.site.labels.events import format_assignment_id
+from fedlabel.services.site.labels.guards import GENERATION_KEY
 from fedlabel.services.worker.erased_units import list_erased_units
 from fedlabel.services.worker.frame_registry import REGISTRY_PREFIXES, VERSION_KEY
 from fedlabel.storage.store.interface import Item, Store, iterate_items
@@ -29,14 +22,9 @@ from fedlabel.storage.store.log import HEAD_KEY
 
 VERSION_VECTOR_KEY = "restore/version_vector"
 """The `VersionVector` of the copies that the last restore merged."""
-_MERGED_PREFIXES = (
-    "models/",
-    "labeling/published/",
-    *REGISTRY_PREFIXES,
-)
+_MERGED_PREFIXES = "models/", *REGISTRY_PREFIXES
 """Records that are valid with either copy's log."""
 _MODEL_ARRAY_PREFIX = "models/arrays/"
-_ARCHIVED_REVISION = 1
 
 VersionVector = dict[int, int]
 """For each store generation, the last revision whose writes a copy includes."""
@@ -77,9 +65,9 @@ class WriteHistory:
     def _has_later_revision(self, key: str, other: "WriteHistory") -> bool:
         """A rolled-back store reuses revisions, so its vector can cover a write that it lost."""
         revision, other_revision = self.revisions.get(key, 0), other.revisions.get(key, 0)
-        is_comparable = self.generation == other.generation and other_revision != _ARCHIVED_REVISION
-        return is_comparable and revision > max(
-            other_revision, self.revisions.get(GENERATION_KEY, 0)
+        start_revision = self.revisions.get(GENERATION_KEY, 0)
+        return self.generation == other.generation and revision > max(
+            other_revision, start_revision
         )
 
     def _includes_writes(self, vector: VersionVector) -> bool:
@@ -90,16 +78,7 @@ class WriteHistory:
         revision = self.revisions.get(key, 0)
         if revision <= self.revisions.get(GENERATION_KEY, 0):
             return self._inherited_vector
-        return self._vector if revision == _ARCHIVED_REVISION else {self.generation: revision}
-
-
-def rank_progress(assignment: Assignment) -> tuple[bool, bool, bool]:
-    state = assignment.state
-    return state == "erased", state in ANSWERED_STATES, bool(assignment.history)
-
-
-def _list_correction_times(assignment: Assignment) -> list[float]:
-    return [former.replaced_at for former in assignment.history]
+        return {self.generation: revision}
 
 
 class StoreMerger:
@@ -116,17 +95,8 @@ class StoreMerger:
         self._source, self._source_history = source, source_history
         self._is_source_later = source_history.generation > target_history.generation
 
-    def select_newer_assignment(
-        self, source: Assignment, target: Assignment | None
-    ) -> Assignment | None:
-        """Return the record that replaces `target`, or `None` if `target` is at least as new."""
-        if target and not self._is_assignment_newer(source, target):
-            return None
-        state = "cancelled" if source.state in ("queued", "claimed") else source.state
-        return replace(source, state=state, import_id=None)
-
     async def merge_records(self, unreadable: UnreadableRecords) -> None:
-        """Copy the newer models, approvals, label samples, cancellations and test file."""
+        """Copy the newer models, approvals, frame registry and test file."""
         arrays = await self._target.list_items(_MODEL_ARRAY_PREFIX, limit=1)
         # The target has deleted the generations of weights before its first one.
         first_array_key = "/".join(arrays[0].key.split("/")[:3]) if arrays else ""
@@ -159,23 +129,4 @@ class StoreMerger:
             return source_time > target_time
         return self._source_history.has_newer_write(
             source.key, self._target_history, self._is_source_later
-        )
-
-    def _is_assignment_newer(self, source: Assignment, target: Assignment) -> bool:
-        if rank_progress(source) != rank_progress(target) or source.state not in ANSWERED_STATES:
-            return rank_progress(source) > rank_progress(target)
-        source_times, target_times = map(_list_correction_times, (source, target))
-        if source_times != target_times:
-            if source_times[-1] in target_times:
-                return False
-            return target_times[-1] in source_times or source_times[-1] > target_times[-1]
-        if (source.state, source.label, source.note) == (target.state, target.label, target.note):
-            return False
-        if source.replaced_at != target.replaced_at:
-            return source.replaced_at > target.replaced_at
-        # Store format 3 has no `replaced_at`. No class is replaced after a restore, so a write in
-        # the later generation has only set `first_model_version`.
-        key = ASSIGNMENT_PREFIX + source.assignment_id
-        return self._source_history.has_newer_write(
-            key, self._target_history, not self._is_source_later
         )

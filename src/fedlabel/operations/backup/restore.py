@@ -30,8 +30,8 @@ from fedlabel.operations.backup.survivors import OLDEST_SEQUENCE
 from fedlabel.operations.deployment.organization import Organization
 from fedlabel.operations.deployment.setup import write_client_file
 from fedlabel.operations.migration.stores import migrate_site_store
-from fedlabel.services.site.assignments import GENERATION_KEY
 from fedlabel.services.site.erasure import Eraser
+from fedlabel.services.site.labels.guards import GENERATION_KEY
 from fedlabel.services.site.upload_totals import read_upload_totals
 from fedlabel.services.worker.client.erasure import PoolEraser
 from fedlabel.services.worker.client.links import WorkerLinks

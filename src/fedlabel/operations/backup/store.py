@@ -1,5 +1,7 @@
 """Replaces the content of a site store, and keeps whatever it holds that is newer than a backup."""
 
+import functools
+import secrets
 from collections.abc import Iterable, Mapping
 
 import numpy as np
@@ -13,19 +15,14 @@ from fedlabel.errors import InvalidInputError
 from fedlabel.operations.backup.bulk_writes import write_in_batches
 from fedlabel.operations.backup.merge import VERSION_VECTOR_KEY, StoreMerger, WriteHistory
 from fedlabel.operations.backup.unreadable import UnreadableRecords
+from fedlabel.operations.migration.assignments import convert_assignments
 from fedlabel.operations.migration.stores import migrate_site_store
-from fedlabel.services.site.assignments import (
-    ASSIGNMENT_PREFIX,
-    CUTOFF_KEY,
-    DEPARTURE_KEY,
-    GENERATION_KEY,
-    REGRESSION_KEY,
-    UNPUBLISHED_PREFIX,
-    Assignment,
-    FormerAnswer,
-    iterate_assignments,
-)
-from fedlabel.services.site.label_publication import LabelPublisher
+from fedlabel.services.site.labels import log as label_log
+from fedlabel.services.site.labels.assignments import read_units, update_assignments
+from fedlabel.services.site.labels.events import Assignment, format_assignment_id
+from fedlabel.services.site.labels.guards import DEPARTURE_KEY, GENERATION_KEY, REGRESSION_KEY
+from fedlabel.services.site.labels.training import CUTOFF_KEY, retire_units
+from fedlabel.services.site.labels.union import ErrorScope, merge_events
 from fedlabel.services.site.ledger_recovery import (
     charge_lost_steps,
     has_lost_label_steps,
@@ -35,7 +32,6 @@ from fedlabel.services.site.pending_classes import ClassConversion, merge_classe
 from fedlabel.services.site.restore import (
     cancel_open_assignments,
     create_restore_record,
-    rebuild_indexes,
 )
 from fedlabel.services.site.state import SiteState, open_site_log
 from fedlabel.services.worker.ledger_replica import LedgerReplica
@@ -50,7 +46,14 @@ from fedlabel.storage.store.log import HEAD_KEY
 from fedlabel.storage.store.memory import MemoryStore
 
 _ROOT_KEYS = (HEAD_KEY, MANIFEST_KEY, REVISION_KEY)
-_FINAL_KEYS = (*_ROOT_KEYS, CUTOFF_KEY, REGRESSION_KEY, GENERATION_KEY, VERSION_VECTOR_KEY)
+_FINAL_KEYS = (
+    *_ROOT_KEYS,
+    label_log.HEAD_KEY,
+    CUTOFF_KEY,
+    REGRESSION_KEY,
+    GENERATION_KEY,
+    VERSION_VECTOR_KEY,
+)
 _RESTORE_MARKER = codec.encode(0)
 """The value of `REGRESSION_KEY` from the first write of a restore to its last."""
 _NO_POOL = Manifest("", ())
@@ -75,21 +78,23 @@ async def _check_same_federation(backup: Store, current: Store) -> None:
         )
 
 
-def _replace_answer(old: Assignment, new: Assignment, accounts: LabelAccounts) -> Assignment:
-    """Make `new` a correction of `old` if a version includes `old` and training lacks `new`.
+async def _repeat_untrained_answers(
+    store: Store, units: np.ndarray, accounts: LabelAccounts
+) -> None:
+    """Put a published label of `units` into the next version, if its account has another class.
 
-    The next version then takes its class, and gives its unit no second budget.
+    Only a lost round has trained on it then.
     """
-    if not old.was_published or new.state == "erased":
-        return new
-    (row,), (has_account,) = accounts.find_rows(np.array([new.frame.unit], np.uint64))
-    if new.was_published and not (has_account and accounts.labels[row] != new.label):
-        return new
-    time = new.history[-1].replaced_at if new.history else new.claimed_at or 0.0
-    former = FormerAnswer(
-        old.state, old.label, old.note, old.get_earliest_version(), "restore", time
-    )
-    return replace(new, first_model_version=None, history=(*new.history, former))
+    classes = dict(zip(accounts.units.tolist(), accounts.labels.tolist(), strict=True))
+
+    def repeat_answer(_: str, old: Assignment | None) -> Assignment | None:
+        if old and old.first_model_version and old.label not in (None, classes[old.frame.unit]):
+            time = old.compute_successor_time(0)
+            return replace(old, operator="restore", is_imported=False, changed_at=time)
+        return None
+
+    ids = map(format_assignment_id, np.intersect1d(units, accounts.units).tolist())
+    await update_assignments(store, list(ids), repeat_answer)
 
 
 class StagedRestore:
@@ -110,8 +115,8 @@ class StagedRestore:
         with self.unreadable.skip_record(VERSION_VECTOR_KEY):
             self._other_history = WriteHistory(current_items)
         self.last_generation = max(self._staged_history.generation, self._other_history.generation)
-        self._remerged_keys: list[str] = []
-        """Index keys of the answers that an interrupted restore has merged, and not charged."""
+        self._merged_units = np.zeros(0, np.uint64)
+        """Those whose last event the staged copy lacked."""
         self._conversion: ClassConversion | None = None
         """It has converted `other` to the class order of `staging`."""
 
@@ -129,35 +134,29 @@ class StagedRestore:
     async def select_newer_copy(
         self, backup: Manifest, former_class_names: Mapping[str, str]
     ) -> Manifest:
-        """Stage the copy with the newer log, merged with the other one. Return its manifest.
-
-        The assignments are merged by `write_store`.
-        """
+        """Stage the copy with the newer log, merged with the other one. Return its manifest."""
         manifest = await self._select_newer_log(backup)
-        await self._drop_unreadable_assignments()
-        marker = await self.staging.get(REGRESSION_KEY)
-        if marker and marker.value == _RESTORE_MARKER:
-            items = iterate_items(self.staging, UNPUBLISHED_PREFIX)
-            self._remerged_keys = [
-                item.key async for item in items if item.revision > marker.revision
-            ]
-        self._remerged_keys += await rebuild_indexes(self.staging)
-        for copy in self.staging, self.other:
-            with self.unreadable.skip_record(_LOG_NAME):
-                state = await open_site_log(copy).refresh()
-                await LabelPublisher(copy).publish_deferred_labels(state)
-        with self.unreadable.skip_record("the order of the classes", holds_labels=True):
+        skip_record = functools.partial(self.unreadable.skip_record, holds_labels=True)
+        with skip_record(
+            "the index of the labels"
+        ):  # An unreadable log has kept it from migrating.
+            await convert_assignments(self.other, skip_record=skip_record)
+        with skip_record("the order of the classes"):
             await self._merge_classes(former_class_names)
+        await self._merge_events(skip_record)
         await self._create_merger().merge_records(self.unreadable)
         return manifest
 
-    async def _drop_unreadable_assignments(self) -> None:
-        """One such record would otherwise end every iteration over `other`."""
-        async for item in iterate_items(self.other, ASSIGNMENT_PREFIX):
-            with self.unreadable.skip_record(item.key, holds_labels=True):
-                codec.decode(item.value, Assignment)
-            if item.key in self.unreadable.reasons:
-                await self.other.commit({}, {item.key: None})
+    async def _merge_events(self, skip_record: ErrorScope) -> None:
+        """Events that an interrupted restore has written count as merged: they lack charges."""
+        items = [item async for item in iterate_items(self.staging, "labels/")]
+        marker = await self.staging.get(REGRESSION_KEY)
+        if marker and marker.value == _RESTORE_MARKER:
+            items = [item for item in items if item.revision < marker.revision]
+        old = (await label_log.read_index(MemoryStore(items))).table
+        await merge_events(self.staging, self.other, skip_record)
+        new = (await label_log.read_index(self.staging)).table
+        self._merged_units = new.units[old.get_values(old.event_ids, new.units) != new.event_ids]
 
     async def mark_departure(self, site_name: str | None, federation: Federation) -> None:
         """Refuse labels if the installed `federation` suspends or omits `site_name`.
@@ -218,16 +217,19 @@ class StagedRestore:
         """
         log = open_site_log(self.staging)
         state = await log.refresh()
-        answers, accounts, spent_count = await self._charge_answers(state)
         await cancel_open_assignments(self.staging)
-        record = await create_restore_record(self.staging, state, pool_sequence, answers)
+        await _repeat_untrained_answers(self.staging, self._merged_units, state.ledger.labels)
+        accounts, spent_count = await self._charge_answers(state)
+        merged_units = set(self._merged_units.tolist())
+        record = await create_restore_record(self.staging, state, pool_sequence, merged_units)
         record = replace(
             record, accounts=accounts, replica=replica, accepts_uploads=accepts_uploads
         )
         # The cutoff keeps experts from replacing a label that a lost round may have used.
         await log.append(state, record, writes={REGRESSION_KEY: None, CUTOFF_KEY: b""})
         vector = self._staged_history.encode_merged_vector(self._other_history)
-        await self.staging.commit({}, {VERSION_VECTOR_KEY: vector})
+        timeline = secrets.token_bytes(8)
+        await self.staging.commit({}, {VERSION_VECTOR_KEY: vector, label_log.HEAD_KEY: timeline})
         # In the order of their revisions, the chunks of a value precede the reference to them.
         items = [item async for item in iterate_items(self.staging, "")]
         staged = {item.key: item.value for item in sorted(items, key=lambda item: item.revision)}
@@ -239,7 +241,8 @@ class StagedRestore:
             await store.commit({}, {REGRESSION_KEY: _RESTORE_MARKER})
             await self._conversion.convert_store(store)
             self._current_values = {item.key: item.value async for item in iterate_items(store, "")}
-        await store.commit({}, first)
+        # The class table must precede the events that use its ids.
+        await store.commit({}, first | {label_log.CLASSES_KEY: staged.get(label_log.CLASSES_KEY)})
         changes = {
             key: staged.get(key)
             for key in (*staged, *self._current_values)
@@ -249,25 +252,12 @@ class StagedRestore:
         await store.commit({}, {key: staged.get(key) for key in _FINAL_KEYS})
         return spent_count
 
-    async def _list_later_answers(self, accounts: LabelAccounts) -> list[Assignment]:
-        """Return the picks, answers and erasures that only the copy that is not staged has."""
-        staged = {item.assignment_id: item async for item in iterate_assignments(self.staging, "")}
-        remerged_ids = {key.removeprefix(UNPUBLISHED_PREFIX) for key in self._remerged_keys}
-        answers = {key: staged[key] for key in remerged_ids & staged.keys()}
-        merger = self._create_merger()
-        async for item in iterate_assignments(self.other, ""):
-            old = staged.get(item.assignment_id)
-            if new := merger.select_newer_assignment(item, old):
-                answers[item.assignment_id] = _replace_answer(old, new, accounts) if old else new
-        return sorted(answers.values(), key=lambda item: item.frame.unit)
-
-    async def _charge_answers(
-        self, state: SiteState
-    ) -> tuple[list[Assignment], LabelAccounts, int]:
-        """Return the later answers, charged for the steps that an earlier restore has lost."""
-        answers, public = await self._list_later_answers(state.ledger.labels), state.public
+    async def _charge_answers(self, state: SiteState) -> tuple[LabelAccounts, int]:
+        """Charge the merged answers for the steps that an earlier restore has lost."""
+        public = state.public
         if not (self.keeps_current and public.federation):
-            return answers, LabelAccounts(), 0
+            return LabelAccounts(), 0
+        answers = await read_units(self.staging, self._merged_units)
         start = (await open_site_log(self.other).refresh()).public
         class_indexes = range(len(public.federation.classes))
         new = [item for item in answers if item.label in class_indexes and not item.was_published]
@@ -275,20 +265,16 @@ class StagedRestore:
         classes = np.array([item.label for item in new], np.int64)
         is_unused, weights = np.ones(len(new), np.bool_), np.array([item.weight for item in new])
         accounts = state.ledger.create_labels(public, units, classes, is_unused, weights)
+        accounts = replace(accounts, event_ids=np.array([item.event_id for item in new], np.int64))
         accounts = accounts.select_rows(~state.ledger.labels.find_rows(units)[1])
         if is_uncertain := has_lost_label_steps(state.ledger, start):
             accounts = charge_lost_steps(accounts, get_label_bounds(start), public)
         is_spent = accounts.charges >= accounts.limits
         is_spent |= state.unattested_index >= start.next_index
-        retired_units = set(accounts.units[is_spent].tolist())
-        retired_units |= {
-            item.frame.unit for item in answers if is_uncertain and item.label is None
-        }
-        answers = [
-            replace(item, is_retired=True) if item.frame.unit in retired_units else item
-            for item in answers
-        ]
-        return answers, accounts.select_rows(~is_spent & is_uncertain), int(is_spent.sum())
+        unlabeled = [item.frame.unit for item in answers if is_uncertain and item.label is None]
+        retired_units = np.union1d(accounts.units[is_spent], np.array(unlabeled, np.uint64))
+        await retire_units(self.staging, retired_units)
+        return accounts.select_rows(~is_spent & is_uncertain), int(is_spent.sum())
 
 
 async def restore_store(

@@ -7,12 +7,15 @@ import numpy as np
 
 from fedlabel.errors import ConflictError, NotFoundError
 from fedlabel.operations.backup.archive import Snapshot
-from fedlabel.operations.backup.merge import WriteHistory, rank_progress
+from fedlabel.operations.backup.merge import WriteHistory
 from fedlabel.operations.migration.stores import migrate_site_store
-from fedlabel.services.site.assignments import ASSIGNMENT_PREFIX, iterate_assignments
+from fedlabel.services.site.labels.events import Rank
+from fedlabel.services.site.labels.index import find_last_rows
+from fedlabel.services.site.labels.log import read_index
 from fedlabel.services.worker.manifest import Manifest
 from fedlabel.services.worker.storage import SegmentStorage
 from fedlabel.storage.pool.hash_segment import NO_HASHES
+from fedlabel.storage.store.archive import ARCHIVED_PREFIX
 from fedlabel.storage.store.interface import Item
 from fedlabel.storage.store.memory import MemoryStore
 
@@ -40,27 +43,28 @@ async def check_store_succession(
 
 
 def _has_lower_revision(old_items: Sequence[Item], new_items: Sequence[Item]) -> bool:
-    """Assignments are left out, because archiving resets their revisions."""
+    """Pages are left out, because archiving resets their revisions."""
     old_revisions = WriteHistory(old_items).revisions
     return any(
         item.revision < old_revisions.get(item.key, 0)
         for item in new_items
-        if not item.key.startswith(ASSIGNMENT_PREFIX)
+        if not item.key.startswith(ARCHIVED_PREFIX)
     )
 
 
-async def _rank_answers(items: Sequence[Item]) -> dict[str, tuple[int, ...]]:
+async def _list_answers(items: Sequence[Item]) -> np.ndarray:
     await migrate_site_store(store := MemoryStore(items))
-    return {
-        item.assignment_id: (*rank_progress(item), len(item.history))
-        async for item in iterate_assignments(store, "")
-        if any(rank_progress(item))
-    }
+    index = await read_index(store)
+    rows = index.find_events(index.table.units)
+    return np.asarray(rows[rows["rank"] >= Rank.EXPERT_ANSWER])
 
 
 async def _has_lost_answer(old_items: Sequence[Item], new_items: Sequence[Item]) -> bool:
-    old_ranks, new_ranks = await _rank_answers(old_items), await _rank_answers(new_items)
-    return any(rank > new_ranks.get(key, ()) for key, rank in old_ranks.items())
+    """A backup of an earlier release may hold an event that was replaced before the migration."""
+    old, new = await _list_answers(old_items), await _list_answers(new_items)
+    rows = np.concatenate([old[~np.isin(old["event_id"], new["event_id"])], new])
+    rows = rows[np.lexsort([rows[name] for name in ("time", "rank", "unit")])]
+    return not np.isin(rows["event_id"][find_last_rows(rows["unit"])], new["event_id"]).all()
 
 
 def check_pool_succession(previous: Snapshot, snapshot: Snapshot, storage: SegmentStorage) -> None:

@@ -11,6 +11,7 @@ from fedlabel.core.ledger import Ledger
 from fedlabel.core.mechanisms.sums import BOUND_SCALE
 from fedlabel.core.state import PublicState, Round
 from fedlabel.operations.migration import format_3
+from fedlabel.operations.migration.assignments import convert_assignments
 from fedlabel.operations.migration.format_1_ledger import OldSiteState
 from fedlabel.operations.migration.format_1_public import OldPublicState
 from fedlabel.operations.migration.ledger import (
@@ -19,8 +20,8 @@ from fedlabel.operations.migration.ledger import (
     compute_old_budgets,
 )
 from fedlabel.operations.migration.old_log import OldLog, decode_value
-from fedlabel.services.site import assignments
-from fedlabel.services.site.assignments import Assignment, format_assignment_id
+from fedlabel.services.site.labels.assignments import read_units
+from fedlabel.services.site.labels.events import Assignment
 from fedlabel.services.site.restore import create_restore_record
 from fedlabel.services.site.state import SiteState, apply_record
 from fedlabel.storage.store.interface import Store
@@ -42,29 +43,17 @@ async def replay_site_state(store: Store, log: OldLog) -> format_3.OldSiteState:
     for record in log.records:
         old.apply_record(record)
     public = format_3.OldPublicState(state.public)
+    # That release emptied the frames of published labels, and kept their features in the log.
+    features = zip(old.labels.units.tolist(), old.labels.features, strict=True)
+    await convert_assignments(store, dict(features))
     if old.public.federation:
         public = _convert_public_state(old.public)
-        await _copy_label_features(store, old)
-        units = np.union1d(old.labels.units, old.unpublished_units).tolist()
-        labeled = await assignments.read_assignments(store, list(map(format_assignment_id, units)))
+        labeled = await read_units(store, np.union1d(old.labels.units, old.unpublished_units))
         state = SiteState(public.common, _convert_ledger(old, public.common, labeled))
     if old.restored_sequence is not None:
         restore = await create_restore_record(store, state, old.restored_sequence)
         state = apply_record(state, restore)
     return format_3.OldSiteState(public, state)
-
-
-async def _copy_label_features(store: Store, old: OldSiteState) -> None:
-    """Training now reads features from the assignments, which release 0.1.0 emptied."""
-    assignment_ids = map(format_assignment_id, old.labels.units.tolist())
-    features = dict(zip(assignment_ids, old.labels.features, strict=True))
-
-    def add_features(assignment_id: str, stored: Assignment | None) -> Assignment | None:
-        if stored is None or stored.state != "labeled" or len(stored.frame.features):
-            return None
-        return replace(stored, frame=replace(stored.frame, features=features[assignment_id]))
-
-    await assignments.update_assignments(store, list(features), add_features)
 
 
 def _convert_public_state(old: OldPublicState) -> format_3.OldPublicState:

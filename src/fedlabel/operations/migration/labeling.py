@@ -24,8 +24,9 @@ from fedlabel.operations.migration.ledger import (
     compute_old_budgets,
     compute_old_weight,
 )
-from fedlabel.services.site import assignments
-from fedlabel.services.site.assignments import Assignment, format_assignment_id
+from fedlabel.services.site.labels.assignments import read_units
+from fedlabel.services.site.labels.events import LABELED, Assignment, format_assignment_id
+from fedlabel.services.site.labels.log import read_index
 from fedlabel.services.site.slot_queue import TURNS_KEY, Slot, Turns, write_slots
 from fedlabel.storage.store.interface import ABSENT, Store, iterate_items
 from fedlabel.storage.store.log import HEAD_KEY
@@ -41,6 +42,7 @@ _OBSOLETE_PREFIXES = (
     "labeling/idle_slots",
     "labeling/last_pick_import",
     "labeling/loads",
+    "labeling/recorded_version",
 )
 _NOISE_TRAINING_SHARE = 0.04
 _NOISE_DELTA_SHARE = 0.005
@@ -79,24 +81,10 @@ def create_upgrade_slots(federation: Federation) -> dict[str, SiteSlots]:
 
 
 async def read_untrained_picks(store: Store) -> list[Assignment]:
-    """Return the picks without a published label. Experts move picks only to a later index."""
-    prefixes = (
-        assignments.QUEUE_PREFIX,
-        assignments.CLAIM_PREFIX,
-        assignments.UNPUBLISHED_PREFIX,
-        assignments.REVIEW_PREFIX,
-        assignments.DISCARDED_PREFIX,
-    )
-    ids: set[str] = set()
-    for prefix in *prefixes, *prefixes[2:]:  # A replaced answer can move to an earlier index.
-        if prefix == assignments.UNPUBLISHED_PREFIX:
-            ids.update(
-                [item.key.removeprefix(prefix) async for item in iterate_items(store, prefix)]
-            )
-        else:
-            ids.update(await assignments.list_indexed_ids(store, prefix))
-    records = await assignments.read_assignments(store, sorted(ids))
-    return [item for item in records if item.round_index is not None and not item.was_published]
+    """Return the picks without a published label."""
+    table = (index := await read_index(store)).table
+    units = table.units[table.is_picked & (table.is_unpublished | (table.states != LABELED))]
+    return [item for item in await read_units(store, units, index) if not item.was_published]
 
 
 def _find_first_padded_round(old: OldPublicState) -> float:
@@ -160,7 +148,7 @@ async def compute_weights(
     covered = {unit for item in cancellations for unit in item.abandoned_units or ()}
     # Before d5d9c2a, an import removed its picks from the queue, so its failure cancels them.
     if any(
-        (item.state, item.import_id) == ("cancelled", 0)
+        (item.state, item.is_imported) == ("cancelled", True)
         and (item.round_index or 0) >= first
         and item.frame.unit not in covered
         for item in picks

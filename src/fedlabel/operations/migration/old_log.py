@@ -39,8 +39,12 @@ def convert_fields(fields: dict[str, Any], value_type: type[T]) -> T:
 
 
 def _update_fields(value: Any) -> Any:
+    if isinstance(value, list):
+        return list(map(_update_fields, value))
     if not isinstance(value, dict):
         return value
+    if "correction_counts" in value:  # `link_accounts` replaces them.
+        return value | {"event_ids": value["correction_counts"]}
     if value.get("type") == "tail_histogram":  # A plugin's query. It was charged like a tail sum.
         return value | {"type": "tail", "length": 1}
     return {name: _update_fields(value[name]) for name in value if name not in _REMOVED_FIELDS}

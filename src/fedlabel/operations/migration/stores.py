@@ -10,6 +10,8 @@ from msgspec.structs import replace
 from fedlabel.core import codec
 from fedlabel.errors import UnavailableError
 from fedlabel.operations.migration import format_1, format_3, labeling
+from fedlabel.operations.migration.accounts import link_accounts
+from fedlabel.operations.migration.assignments import convert_assignments
 from fedlabel.operations.migration.old_log import find_old_log, read_value
 from fedlabel.operations.migration.states import convert_public_state, convert_site_state
 from fedlabel.services.coordinator.driver import open_alliance_log
@@ -44,14 +46,16 @@ async def migrate_site_store(store: Store, site_name: str | None = None) -> None
         if found.format_version == 1:
             old = await format_1.replay_site_state(store, found)
         else:
+            await convert_assignments(store)
             old = format_3.replay_site_state(found)
         picks = await labeling.read_untrained_picks(store)
         weights = await labeling.compute_weights(store, old, picks)
         if site_name:
             await labeling.write_queue_slots(store, site_name, old, picks, found.head_revision)
-        state = convert_site_state(old, found.format_version, weights)
+        state = await link_accounts(store, convert_site_state(old, found.format_version, weights))
         writes = {labeling.PLAN_KEY: None}
         # The next index, so that an old snapshot at the head is deleted with its frames.
         await log.initialize(state, found.record_count + 1, [], found.head_revision, writes)
+    await convert_assignments(store)  # Before its first round, a site has no log.
     await log.delete_compacted()
     await labeling.delete_obsolete_keys(store)

@@ -15,8 +15,6 @@ from fedlabel.core.messages import Request, StepRequest
 from fedlabel.core.state import PublicState
 
 MAX_BACKOFF_FACTOR = 8
-MAX_COMMIT_LABEL_COUNT = 500
-"""The hold of a commit covers writing the model version into this many assignments."""
 
 _STORE_STEP_FACTOR = 4
 """Steps that read labels, and the writes at the end of a round, take longer than the others."""

@@ -23,8 +23,8 @@ from fedlabel.core.validation import validate_entry, verify_replies
 from fedlabel.errors import UnavailableError
 from fedlabel.learning.planner import verify_plan
 from fedlabel.learning.settings import get_learner
-from fedlabel.services.site.assignments import QUEUE_PREFIX
 from fedlabel.services.site.label_sums import LabelReader
+from fedlabel.services.site.labels.assignments import count_states
 from fedlabel.services.site.pool_sums import BlockingRunner, ExactSum, PoolReader
 from fedlabel.services.site.preparation import RoundPreparer
 from fedlabel.services.site.records import EntryRecord, SiteRecord
@@ -163,7 +163,7 @@ class RecordBuilder:
             time = get_local_round_time(state.public.get_federation().timing, state)
             test = replace(test, test_time=time)
             return await has_taken_all_slots(self._store, test, state.import_revision)
-        return not await self._store.count_keys(QUEUE_PREFIX)
+        return not (await count_states(self._store)).queued_count
 
     async def _compute_group_sum(self, state: SiteState, group: QueryGroup) -> ExactSum:
         sums = []

@@ -17,15 +17,17 @@ from msgspec.structs import replace
 
 from fedlabel.core import codec
 from fedlabel.errors import FedlabelError, NotFoundError, UnavailableError
-from fedlabel.services.site.assignments import (
-    LAST_ERASURE_KEY,
-    Assignment,
-    format_assignment_id,
-    iterate_assignments,
-    read_assignments,
-    update_assignments,
-)
 from fedlabel.services.site.evaluation.held_out import read_held_out, remove_held_out_rows
+from fedlabel.services.site.labels.assignments import read_assignments
+from fedlabel.services.site.labels.events import format_assignment_id
+from fedlabel.services.site.labels.guards import LAST_ERASURE_KEY
+from fedlabel.services.site.labels.imports import LabelImporter
+from fedlabel.services.site.labels.log import read_index
+from fedlabel.services.site.labels.tombstones import (
+    create_empty_frame,
+    remove_erased_bodies,
+    write_tombstones,
+)
 from fedlabel.services.web.concurrency import run_periodically
 from fedlabel.services.worker.client.erasure import PoolEraser
 from fedlabel.services.worker.erased_units import (
@@ -49,13 +51,10 @@ from fedlabel.storage.pool.frame_index import (
     join_hashes,
     merge_indexes,
 )
-from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.store.interface import ABSENT, Item, Store, iterate_items
 from fedlabel.storage.store.log_redaction import redact_log
 from fedlabel.storage.store.purge import purge_history
 
-_MAX_LOOKUP_COUNT = 50_000
-"""For more units, a listing of all assignments is faster than a read of each."""
 _POLL_SECONDS = 2.0
 _EXCHANGE_SECONDS = 15.0
 """A new node, or one that has lost its list of erased units, gets it within this time."""
@@ -79,26 +78,6 @@ def _format_key(prefix: str, unit: int) -> str:
     return prefix + format_assignment_id(unit)
 
 
-def _create_empty_frame(unit: int) -> Frame:
-    return Frame(unit, "", np.zeros(0, np.float32))
-
-
-def _create_tombstone(assignment_id: str, old: Assignment | None) -> Assignment | None:
-    """The tombstone keeps the unit from every expert and from every later import."""
-    tombstone = Assignment(assignment_id, _create_empty_frame(int(assignment_id, 16)), "erased")
-    if old is None:
-        return tombstone
-    if old.state == "erased":
-        return None
-    return replace(
-        tombstone,
-        round_index=old.round_index,
-        budget_day=old.budget_day,
-        expert=old.expert,
-        first_model_version=old.get_earliest_version(),
-    )
-
-
 def _check_workers(errors: Sequence[str]) -> None:
     if errors:
         raise UnavailableError("; ".join(errors))
@@ -113,7 +92,7 @@ async def redact_frames(store: Store, units: Collection[int]) -> None:
         if not isinstance(value, dict):
             return value
         if "frame_id" in value and value.get("unit") in units:
-            return _create_empty_frame(value["unit"])
+            return create_empty_frame(value["unit"])
         return {key: redact_value(item) for key, item in value.items()}
 
     any_type: Any = Any
@@ -223,14 +202,9 @@ class Eraser:
         linked = links[np.isin(links[:, 0], np.array(units, np.uint64)), 1]
         # Earlier releases stored no link, and kept such a frame in both units.
         linked = np.concatenate([linked, frames.ids.fingerprints])
-        if len(linked) > _MAX_LOOKUP_COUNT:
-            items = iterate_assignments(self._store, "")
-            stored_units = np.array([item.frame.unit async for item in items], np.uint64)
-            linked = stored_units[np.isin(stored_units, linked)]
-        found = await read_assignments(
-            self._store, list(map(format_assignment_id, set(linked.tolist())))
-        )
-        return sorted({item.frame.unit for item in found if item.state != "erased"} - set(units))
+        table = (await read_index(self._store)).table
+        linked = np.setdiff1d(linked[table.find_rows(linked)[1]], table.list_units("erased"))
+        return sorted(set(linked.tolist()) - set(units))
 
     async def _open_linked_erasures(self, units: Sequence[int], frames: FrameHashes) -> bool:
         """Return whether `units` had unerased linked units."""
@@ -278,9 +252,8 @@ class Eraser:
     async def _erase_records(self, units: Sequence[int], frames: FrameHashes) -> None:
         index = await asyncio.to_thread(merge_indexes, [frames.ids, frames.vectors])
         await add_index_part(self._store, index)
-        await remove_held_out_rows(self._store, list(map(_create_empty_frame, units)), index)
-        assignment_ids = list(map(format_assignment_id, units))
-        await update_assignments(self._store, assignment_ids, _create_tombstone)
+        await remove_held_out_rows(self._store, list(map(create_empty_frame, units)), index)
+        await write_tombstones(self._store, units)
         await self._store.commit({}, {LAST_ERASURE_KEY: b""})
 
     async def _clean_workers(self, units: Sequence[int]) -> None:
@@ -288,6 +261,7 @@ class Eraser:
         files, errors = await self._pool.locate_frames(units)
         frames = await self._list_frames(units, files)
         await self._erase_records(units, frames)
+        await remove_erased_bodies(self._store, units)
         requested = [unit for unit in units if not (await self.get_erasure(unit)).is_linked]
         is_requested = np.isin(frames.ids.units, np.array(requested, np.uint64))
         ids = FrameIndex(frames.ids.fingerprints[is_requested], frames.ids.units[is_requested])
@@ -311,6 +285,8 @@ class Eraser:
             )
 
     async def _clean_store(self, units: Sequence[int]) -> None:
+        await LabelImporter(self._store).wait_until_idle()  # It may have staged one of `units`.
+        await remove_erased_bodies(self._store, units)
         await redact_frames(self._store, set(units))
         await purge_history(self._config)
         items = iterate_items(self._store, OPEN_ERASURE_PREFIX)

@@ -6,16 +6,12 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fedlabel.services.site.assignments import (
-    format_assignment_id,
-    iterate_assignments,
-    read_assignments,
-)
-from fedlabel.services.site.corrections import find_by_frame_ids
+from fedlabel.services.site.labels.assignments import find_by_frame_ids, read_assignments
+from fedlabel.services.site.labels.events import format_assignment_id
 from fedlabel.services.worker.client.pool_client import WorkerPool
 from fedlabel.services.worker.erased_units import list_erased_units
-from fedlabel.services.worker.frame_registry import add_index_part, read_frame_index
-from fedlabel.storage.pool.frame_index import FrameIndex, build_index, hash_frame_ids, merge_indexes
+from fedlabel.services.worker.frame_registry import read_frame_index
+from fedlabel.storage.pool.frame_index import FrameIndex, hash_frame_ids
 from fedlabel.storage.pool.hash_segment import NO_HASHES
 from fedlabel.storage.pool.hashing import hash_tombstones, hash_units, hash_vectors
 from fedlabel.storage.pool.interface import Frame
@@ -24,8 +20,6 @@ from fedlabel.storage.pool.text import TextColumn
 from fedlabel.storage.store.interface import Store
 from fedlabel.storage.tables.frames import FrameBatch
 
-_BACKFILL_KEY = "frame_registry/backfill"
-_BACKFILL_FRAME_COUNT = 5000
 _UNIT_PAGE_SIZE = 2000
 
 
@@ -174,18 +168,3 @@ def list_group_links(lookup: FrameLookup, new_index: FrameIndex) -> np.ndarray:
         if group not in (key, units.get(key, group))
     ]
     return np.array(links, np.uint64).reshape(-1, 2)
-
-
-async def backfill_frame_index(store: Store) -> None:
-    """Once for each store, index the labels that a release without the index has imported."""
-    if await store.get(_BACKFILL_KEY):
-        return
-    parts, frames = [], []
-    async for assignment in iterate_assignments(store, ""):
-        if assignment.round_index is None or assignment.import_id or assignment.history:
-            frames += [assignment.frame, *(item.frame for item in assignment.history if item.frame)]
-        if len(frames) >= _BACKFILL_FRAME_COUNT:
-            parts.append(build_index(frames))
-            frames = []
-    await add_index_part(store, merge_indexes([*parts, build_index(frames)]))
-    await store.commit({}, {_BACKFILL_KEY: b""})

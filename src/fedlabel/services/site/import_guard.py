@@ -9,7 +9,7 @@ from fedlabel.errors import ConflictError
 from fedlabel.learning.model.classifier import Classifier, predict_probabilities
 from fedlabel.learning.model.contradictions import ScoredLabels, find_contradictions
 from fedlabel.services.protocol.models import ModelRegistry
-from fedlabel.services.site.labeling import LabelingQueue
+from fedlabel.services.site.queue.labeling import LabelingQueue
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.tables.frames import FrameBatch
 

@@ -6,7 +6,7 @@ import numpy as np
 
 from fedlabel.errors import ConflictError, UnavailableError
 from fedlabel.services.site.api.services import SiteServices
-from fedlabel.services.site.assignments import QUEUE_PREFIX, list_indexed_ids
+from fedlabel.services.site.labels.log import read_index
 from fedlabel.services.site.participant import Participant
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.store.interface import Store
@@ -25,8 +25,7 @@ async def list_blocked_units(store: Store, participant: Participant) -> np.ndarr
         *([draw.units] if draw and draw.is_padded else []),
     ]
     if state.public.batch.padding != "none":
-        queued_ids = await list_indexed_ids(store, QUEUE_PREFIX)
-        parts.append(np.array([int(assignment_id, 16) for assignment_id in queued_ids], np.uint64))
+        parts.append((await read_index(store)).table.list_units("queued"))
     return np.concatenate(parts)
 
 

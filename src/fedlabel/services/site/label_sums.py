@@ -14,45 +14,49 @@ from fedlabel.core.mechanisms.sums import LabelQuery
 from fedlabel.core.state import PublicState
 from fedlabel.learning.interface import LabelBatch
 from fedlabel.learning.settings import get_learner
-from fedlabel.services.site.assignments import (
-    DEPARTURE_KEY,
-    LAST_ERASURE_KEY,
-    Assignment,
-    advance_cutoff,
-    format_assignment_id,
-    read_assignments,
-)
 from fedlabel.services.site.isolation import Result, sum_isolated_rows
+from fedlabel.services.site.labels.events import EventBody
+from fedlabel.services.site.labels.guards import DEPARTURE_KEY
+from fedlabel.services.site.labels.log import LogIndex, read_index
+from fedlabel.services.site.labels.training import (
+    NewLabels,
+    advance_cutoff,
+    read_trained_bodies,
+    select_new_labels,
+)
 from fedlabel.services.site.pool_sums import BlockingRunner, ExactSum
 from fedlabel.services.site.records import SiteRecord
 from fedlabel.services.site.state import SiteState
-from fedlabel.storage.store.interface import Item, Store
+from fedlabel.storage.store.interface import Store
 from fedlabel.storage.store.log import HEAD_KEY, ReplicatedLog
 
-Features = dict[tuple[int, ...], np.ndarray]
-"""By unit, class and any corrections, because a correction can bring another frame of the unit."""
+_Key = tuple[int, int]
+"""A unit and the id of an immutable event."""
+Features = dict[_Key, np.ndarray]
+_NO_FEATURES = np.zeros(0, np.float32)
 
 
-def _list_keys(labels: LabelAccounts) -> list[tuple[int, ...]]:
-    columns = labels.units.tolist(), labels.labels.tolist(), labels.correction_counts.tolist()
-    return [key if key[2] else key[:2] for key in zip(*columns, strict=True)]
+def _list_keys(labels: LabelAccounts | NewLabels) -> list[_Key]:
+    return list(zip(labels.units.tolist(), labels.event_ids.tolist(), strict=True))
 
 
-def _is_withdrawn(item: Assignment, label: int, correction_count: int) -> bool:
-    """Return whether a restore has replaced this answer by one without a class."""
-    index = item.find_answer_index(label, correction_count) if item.history else None
-    return index is not None and None in (item.label, *(old.label for old in item.history[index:]))
+async def _read_bodies(store: Store, keys: list[_Key], index: LogIndex) -> dict[_Key, EventBody]:
+    if not keys:
+        return {}
+    units, event_ids = zip(*keys, strict=True)
+    bodies = await read_trained_bodies(
+        store, index, np.array(units, np.uint64), np.array(event_ids)
+    )
+    return {key: bodies[key[0]] for key in keys if key[0] in bodies}
 
 
 async def read_features(store: Store, labels: LabelAccounts, cached: Features) -> Features:
+    """Return the features of `labels`. Those of an erased or withdrawn label are empty."""
     keys = _list_keys(labels)
-    features = {key: cached[key] for key in keys if key in cached}
-    missing_rows = {key[0]: row for row, key in enumerate(keys) if key not in cached}
-    for item in await read_assignments(store, list(map(format_assignment_id, missing_rows))):
-        row = missing_rows[item.frame.unit]
-        label, count = labels.labels.item(row), labels.correction_counts.item(row)
-        values = item.find_frame(label, count).features
-        features[keys[row]] = values[:0] if _is_withdrawn(item, label, count) else values
+    features = {key: cached.get(key, _NO_FEATURES) for key in keys}
+    if missing_keys := [key for key in keys if key not in cached]:
+        bodies = await _read_bodies(store, missing_keys, await read_index(store))
+        features |= {key: body.frame.features for key, body in bodies.items() if body.frame}
     return features
 
 
@@ -106,8 +110,9 @@ class LabelReader:
         self._log = log
         self._run_blocking = run_blocking
         self._features: Features = {}
-        """Of the active labels, by unit."""
-        self._last_erasure: Item | None = None
+        """Of the active labels."""
+        self._new_bodies: dict[_Key, EventBody] = {}
+        """Of the unpublished labels."""
 
     async def compute_sum(self, state: SiteState, query: LabelQuery) -> ExactSum:
         """The first query of a round takes in the labels that no version includes yet.
@@ -135,12 +140,20 @@ class LabelReader:
         await self.load_features(state)
 
     async def load_features(self, state: SiteState) -> None:
-        await self._drop_erased_features()
+        """Fill the caches without any write, so that a label step reads only later answers."""
+        index = await read_index(self._store)
+        await self._load_new_bodies(index, select_new_labels(index))
         self._features = await read_features(self._store, state.ledger.labels, self._features)
 
-    async def _drop_erased_features(self) -> None:
-        if (erasure := await self._store.get(LAST_ERASURE_KEY)) != self._last_erasure:
-            self._features, self._last_erasure = {}, erasure
+    async def _load_new_bodies(self, index: LogIndex, new: NewLabels) -> dict[_Key, EventBody]:
+        if erased_units := set(index.table.list_units("erased").tolist()):
+            cached = self._features.items()
+            self._features = {key: values for key, values in cached if key[0] not in erased_units}
+        keys = _list_keys(new)
+        bodies = {key: self._new_bodies[key] for key in keys if key in self._new_bodies}
+        bodies |= await _read_bodies(self._store, [key for key in keys if key not in bodies], index)
+        self._new_bodies = bodies
+        return bodies
 
     async def _read_new_labels(self, state: SiteState) -> LabelAccounts:
         public, import_revision = state.public, state.import_revision or math.inf
@@ -151,21 +164,21 @@ class LabelReader:
             if self._log.state.public.next_index == public.next_index:
                 await self._store.commit({HEAD_KEY: self._log.revision}, {DEPARTURE_KEY: position})
             import_revision = math.inf
-        await self._drop_erased_features()
-        saved = await advance_cutoff(self._store, position, import_revision)
-        # A class that was installed during this round is in force from the next one.
-        saved = [item for item in saved if (item.label or 0) < len(public.get_federation().classes)]
-        saved.sort(key=lambda item: item.frame.unit)
-        labels = state.ledger.create_labels(
-            public,
-            units=np.array([item.frame.unit for item in saved], np.uint64),
-            labels=np.array([item.label for item in saved], np.int64),
-            is_unused=np.array([not item.was_published for item in saved], np.bool_),
-            max_weights=np.array([item.weight for item in saved], np.int64),
+        cutoff_revision = await advance_cutoff(self._store, position)
+        index = await read_index(self._store)
+        new = select_new_labels(index, cutoff_revision, import_revision)
+        bodies, class_count = (
+            await self._load_new_bodies(index, new),
+            len(public.get_federation().classes),
         )
-        counts = np.array([len(item.history) for item in saved], np.int64)
-        labels = replace(labels, correction_counts=counts)
-        for key, item in zip(_list_keys(labels), saved, strict=True):
-            if len(item.frame.features):  # Only the record has the features of a former frame.
-                self._features[key] = item.frame.features
-        return labels
+        self._features = self._features | {
+            key: body.frame.features for key, body in bodies.items() if body.frame
+        }
+        class_ids = [bodies[key].class_id if key in bodies else None for key in _list_keys(new)]
+        indexes = {key: index.classes.get_index(key) for key in set(class_ids)} | {
+            None: class_count
+        }
+        classes = np.array([indexes[class_id] for class_id in class_ids], np.int64)
+        labels = state.ledger.create_labels(public, new.units, classes, new.is_unused, new.weights)
+        # A class that was installed during this round is in force from the next one.
+        return replace(labels, event_ids=new.event_ids).select_rows(classes < class_count)

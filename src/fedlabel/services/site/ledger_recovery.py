@@ -17,7 +17,8 @@ from fedlabel.core.mechanisms.slots import DayCounts
 from fedlabel.core.mechanisms.sums import BOUND_SCALE, TailQuery
 from fedlabel.core.messages import Proposal
 from fedlabel.core.state import PublicState
-from fedlabel.services.site.assignments import Assignment, format_assignment_id, update_assignments
+from fedlabel.services.site.labels.assignments import parse_units
+from fedlabel.services.site.labels.training import retire_units
 from fedlabel.services.site.ledger_replication import create_replica, get_label_bounds
 from fedlabel.services.site.restore import publish_saved_labels
 from fedlabel.services.site.state import SiteState
@@ -158,12 +159,10 @@ async def _recover_labels(
     if bounds != get_label_bounds(current) or not is_attested:
         # An answer without a class may have been corrected after the backup, and then trained on.
         is_spent = (labels.charges >= labels.limits) & (labels.versions > current.lineage.version)
-        spent_ids = map(format_assignment_id, labels.units[is_spent].tolist())
         unlabeled_ids = (
             [] if has_all_corrections or has_all_accounts else backup.restore.unlabeled_ids
         )
-        retired_ids = sorted({*unlabeled_ids, *spent_ids})
-        await update_assignments(store, retired_ids, _retire_answer)
+        await retire_units(store, np.union1d(parse_units(unlabeled_ids), labels.units[is_spent]))
     loss_index = ledger.label_loss_index or 0
     is_unknown = ledger.label_loss_index is None and newest.ledger.retired_sequence
     if is_unknown or newest.label_bounds != get_label_bounds(current):
@@ -174,7 +173,3 @@ async def _recover_labels(
         imported_units=np.union1d(ledger.imported_units, used_units),
         label_loss_index=loss_index if is_attested else current.next_index + 1,
     )
-
-
-def _retire_answer(_: str, old: Assignment | None) -> Assignment | None:
-    return replace(old, is_retired=True) if old and not old.is_retired else None

@@ -16,7 +16,6 @@ from fedlabel.core.accounting import compute_budgets
 from fedlabel.core.entries import Abort, Commit, Step, list_queries
 from fedlabel.core.federation import Federation, TimingSettings
 from fedlabel.core.mechanisms.draw import DrawQuery
-from fedlabel.core.mechanisms.sums import LabelQuery
 from fedlabel.core.messages import (
     Proposal,
     Reply,
@@ -46,10 +45,10 @@ from fedlabel.services.protocol.holds import (
 )
 from fedlabel.services.protocol.models import ModelRegistry
 from fedlabel.services.protocol.timings import describe_request
-from fedlabel.services.site.assignments import DEPARTURE_KEY, REGRESSION_KEY
 from fedlabel.services.site.entry_records import RecordBuilder, SiteIdentity
-from fedlabel.services.site.imports import DRAW_KEY, LAST_IMPORT_KEY, announce_draw
-from fedlabel.services.site.label_publication import LabelPublisher, exclude_deferred_labels
+from fedlabel.services.site.labels.guards import DEPARTURE_KEY, REGRESSION_KEY
+from fedlabel.services.site.labels.imports import DRAW_KEY, LAST_IMPORT_KEY, announce_draw
+from fedlabel.services.site.labels.log import close_epochs
 from fedlabel.services.site.pending_classes import adopt_class_order, prepare_classes
 from fedlabel.services.site.pool_sums import BlockingRunner
 from fedlabel.services.site.records import SiteRecord, SnapshotRecord
@@ -92,10 +91,6 @@ class _StaleStateError(Exception):
     """The log advanced while this replica was computing. Nothing of the attempt was sent."""
 
 
-def _defers_labels(timing: TimingSettings) -> bool:
-    return timing.has_planned_holds
-
-
 @dataclass
 class _Arrival:
     request: Request
@@ -130,7 +125,6 @@ class Participant:
         self._clock = clock
         self._models = ModelRegistry(store)
         self._transfers = VersionTransferHandler(self.name, identity.get_key, self._models)
-        self._publisher = LabelPublisher(store)
         self._backoff = HoldBackoff()
         self._lock = asyncio.Lock()
         self._last_refusal: str | None = None
@@ -192,10 +186,7 @@ class Participant:
         if first_live_sequence > self._expired_sequence:
             await self._pool.expire_units(first_live_sequence)
             self._expired_sequence = first_live_sequence
-
-    async def publish_deferred_labels(self) -> None:
-        """Call it every second, apart from `follow_log`: it takes as long as an import."""
-        await self._publisher.publish_deferred_labels(self.log.state)
+        await close_epochs(self._store)
 
     async def release_frames(self) -> None:
         """Wait for a draw that may have read an erased frame, and drop cached labels' frames.
@@ -440,8 +431,6 @@ class Participant:
     ) -> SiteState:
         action = proposal.entry.action
         queries = list_queries(action.query) if isinstance(action, Step) else ()
-        if any(isinstance(query, LabelQuery) for query in queries):
-            await self._publisher.publish_deferred_labels(state)
         is_timely = self._arrival.is_staged or is_void
         if waits_for_tick(self._get_federation().timing, queries) and not is_timely:
             await self.builder.verify_step(state, proposal)
@@ -463,10 +452,8 @@ class Participant:
         if proposal.entry.opening and self.name not in public.leaving_sites:
             writes[DEPARTURE_KEY] = None
         if isinstance(action, Commit):
-            is_held = _defers_labels(self._get_federation().timing)
-            outputs = exclude_deferred_labels(prepared, next_state) if is_held else prepared
             await write_round_outputs(
-                self._store, self._models, self.name, outputs, next_state.public
+                self._store, self._models, self.name, prepared, next_state.public
             )
         # Other requests, also to another server, show when the record was stored.
         hold = self._compute_hold(prepared, self._arrival)

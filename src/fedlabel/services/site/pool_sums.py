@@ -29,14 +29,11 @@ from fedlabel.learning.model.region_map import compute_listing_rates
 from fedlabel.learning.model.scorer import Scorer
 from fedlabel.learning.settings import get_learner
 from fedlabel.services.site import quota
-from fedlabel.services.site.assignments import (
-    LAST_ERASURE_KEY,
-    format_assignment_id,
-    read_assignments,
-)
 from fedlabel.services.site.draw_chances import attach_chances
 from fedlabel.services.site.draws import UnitChances, compute_chances, draw_slots
 from fedlabel.services.site.isolation import Result, sum_isolated_rows
+from fedlabel.services.site.labels.guards import LAST_ERASURE_KEY
+from fedlabel.services.site.labels.log import read_index
 from fedlabel.services.site.state import SiteState
 from fedlabel.storage.pool.interface import Candidates, Frame, Pool, PoolView, Scan, ScanRequest
 from fedlabel.storage.store.interface import Item, Store
@@ -246,11 +243,7 @@ class PoolReader:
 
         The scan keeps these units, because a rescan would delay only the importing site's reply.
         """
-        stored = await read_assignments(
-            self._store, list(map(format_assignment_id, units.tolist()))
-        )
-        stored_units = np.array([item.frame.unit for item in stored], np.uint64)
-        return np.asarray(units[~np.isin(units, stored_units)])
+        return np.asarray(units[~(await read_index(self._store)).table.find_rows(units)[1]])
 
     async def _list_candidates(self, state: SiteState, scan: Scan, tails: Tails) -> Candidates:
         salt = derive_tail_salt(self._get_secret(state), state.public)

@@ -48,7 +48,7 @@ class SavedLabel(msgspec.Struct, frozen=True, array_like=True):
     is_unused: bool
     version_offset: int | None
     """1 if the backup's next version must include it, 2 if it follows a cutoff, else `None`."""
-    correction_count: int = 0
+    event_id: int = 0
     weight: int = FULL_WEIGHT
 
 

@@ -8,7 +8,7 @@ from fedlabel.core.federation import PrivacySettings
 from fedlabel.core.ledger import Ledger
 from fedlabel.core.messages import Versions
 from fedlabel.services.protocol.batch_status import BatchStatus, describe_batch
-from fedlabel.services.site.assignments import QUEUE_PREFIX
+from fedlabel.services.site.labels.assignments import count_states
 from fedlabel.services.site.slot_queue import read_slot_progress
 from fedlabel.services.site.state import SiteState
 from fedlabel.storage.store.interface import Store
@@ -89,7 +89,7 @@ async def read_status(
     public, batch = state.public, describe_batch(state.public)
     slot_count, today_count = await read_slot_progress(store, time)
     if not public.batch.is_timed:
-        slot_count = await store.count_keys(QUEUE_PREFIX)
+        slot_count = (await count_states(store)).queued_count
     return ParticipantStatus(
         log_length=public.next_index,
         round_index=public.round_index if public.next_index else None,

@@ -13,12 +13,8 @@ from collections.abc import AsyncIterator, Mapping
 from fedlabel.core import codec
 from fedlabel.core.refusals import RefusalError
 from fedlabel.errors import ConflictError, UnavailableError
-from fedlabel.services.site.assignments import (
-    ASSIGNMENT_PREFIX,
-    GENERATION_KEY,
-    REGRESSION_KEY,
-    REGRESSION_MESSAGE,
-)
+from fedlabel.services.site.labels import log as label_log
+from fedlabel.services.site.labels.guards import GENERATION_KEY, REGRESSION_KEY, REGRESSION_MESSAGE
 from fedlabel.services.site.ledger_replication import LedgerReplicator
 from fedlabel.services.web.concurrency import CoalescedRead
 from fedlabel.services.worker.client.links import WorkerLinks
@@ -52,7 +48,7 @@ class RollbackError(ConflictError, RefusalError):
 
 
 class GuardedStore:
-    """A `Store` that refuses assignment and log writes once a watermark proves a lost write."""
+    """A `Store` that refuses label and log writes once a watermark proves a lost write."""
 
     def __init__(self, store: Store, config: NodeConfig, links: WorkerLinks) -> None:
         self._store = store
@@ -75,8 +71,7 @@ class GuardedStore:
     async def commit(
         self, expected: Mapping[str, int], writes: Mapping[str, bytes | None]
     ) -> int | None:
-        has_assignment = any(key.startswith(ASSIGNMENT_PREFIX) for key in (*expected, *writes))
-        if not has_assignment and HEAD_KEY not in writes:
+        if label_log.HEAD_KEY not in expected and HEAD_KEY not in writes:
             return await self._store.commit(expected, writes)
         if not self._is_verified:
             await self.verify_watermarks()

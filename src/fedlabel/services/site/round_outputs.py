@@ -6,28 +6,16 @@ halfway leaves them for the next attempt to repeat.
 
 import asyncio
 
-from fedlabel.core.accounts import LabelAccounts
 from fedlabel.core.state import PublicState
 from fedlabel.learning.calendars import compute_slack_seconds, get_frame_seconds
 from fedlabel.learning.settings import export_classifier
 from fedlabel.services.protocol.models import ModelRegistry
-from fedlabel.services.site.assignments import (
-    Assignment,
-    format_assignment_id,
-    mark_labels_published,
-)
-from fedlabel.services.site.imports import create_pick_assignments
+from fedlabel.services.site.labels.events import Assignment, format_assignment_id
+from fedlabel.services.site.labels.training import publish_labels
+from fedlabel.services.site.queue.picks import create_assignments
 from fedlabel.services.site.slot_queue import Slot, write_slots
 from fedlabel.services.site.state import SiteState
 from fedlabel.storage.store.interface import Store
-
-
-async def publish_labels(store: Store, labels: LabelAccounts, version: int) -> None:
-    """Record `version` in the assignments of those of `labels` that entered it."""
-    new = labels.select_rows(labels.versions == version)
-    classes = dict(zip(new.units.tolist(), new.labels.tolist(), strict=True))
-    counts = dict(zip(new.units.tolist(), new.correction_counts.tolist(), strict=True))
-    await mark_labels_published(store, classes, version, counts)
 
 
 async def _queue_draw(store: Store, site_name: str, state: SiteState) -> None:
@@ -48,7 +36,7 @@ async def _queue_draw(store: Store, site_name: str, state: SiteState) -> None:
         )
         for index, row in enumerate(draw.slot_rows[draw.slot_rows >= 0].tolist())
     ]
-    await create_pick_assignments(store, assignments)
+    await create_assignments(store, assignments)
     seconds = get_frame_seconds(federation.get_member(site_name), federation.timing)
     slots = [
         Slot(
@@ -66,10 +54,8 @@ async def write_round_outputs(
     store: Store, models: ModelRegistry, site_name: str, state: SiteState, committed: PublicState
 ) -> None:
     """Apply the commit that leads from `state` to `committed` to the queue and the models."""
-
-    async def publish_version() -> None:
-        if (version := committed.lineage.version) > state.public.lineage.version:
-            await models.save_version(committed.lineage, export_classifier(committed))
-            await publish_labels(store, state.ledger.labels, version)
-
-    await asyncio.gather(_queue_draw(store, site_name, state), publish_version())
+    writes = [_queue_draw(store, site_name, state)]
+    if (version := committed.lineage.version) > state.public.lineage.version:
+        writes.append(models.save_version(committed.lineage, export_classifier(committed)))
+        writes.append(publish_labels(store, state.ledger.labels, version))
+    await asyncio.gather(*writes)

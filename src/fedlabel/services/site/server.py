@@ -27,10 +27,10 @@ from fedlabel.services.site.api.uploads import UploadApi
 from fedlabel.services.site.entry_records import SiteIdentity
 from fedlabel.services.site.erasure import Eraser
 from fedlabel.services.site.evaluation.quality import QualityMonitor
-from fedlabel.services.site.labeling import LabelingQueue
 from fedlabel.services.site.outbound_log import OutboundLog
 from fedlabel.services.site.participant import Participant, ReplyGuard
 from fedlabel.services.site.prefetch import RoundPrefetcher
+from fedlabel.services.site.queue.labeling import LabelingQueue
 from fedlabel.services.site.rollback import GuardedStore, guard_store
 from fedlabel.services.site.uplink import Uplink
 from fedlabel.services.site.upload_process import UploadProcess
@@ -148,9 +148,5 @@ async def _serve_site(
         tasks.create_task(services.monitor.run_refreshes())
         tasks.create_task(services.eraser.run_erasures(services.release_frames))
         tasks.create_task(prefetcher.run_passes())
-        publish_labels = services.participant.publish_deferred_labels
-        tasks.create_task(
-            run_periodically("recording a model version", publish_labels, _FOLLOW_LOG_SECONDS)
-        )
         follow_log = services.participant.follow_log
         await run_periodically("following the site log", follow_log, _FOLLOW_LOG_SECONDS)

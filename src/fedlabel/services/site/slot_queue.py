@@ -5,6 +5,7 @@ queued, as after an erasure, the slot is a blank. So nothing that concerns one u
 One record counts the turns, and every claim compares its revision.
 """
 
+import asyncio
 import math
 from collections.abc import Sequence
 from typing import NamedTuple
@@ -18,8 +19,8 @@ from fedlabel.core.federation import SECONDS_PER_DAY
 from fedlabel.core.mechanisms.barrier import BarrierQuery
 from fedlabel.core.state import PublicState
 from fedlabel.core.validation import MAX_CLOCK_SKEW_SECONDS
-from fedlabel.services.site.assignments import cancel_unanswered_picks
-from fedlabel.storage.store.interface import ABSENT, MAX_TRANSACTION_OPERATIONS, Item, Store
+from fedlabel.services.site.queue.picks import cancel_unanswered_picks
+from fedlabel.storage.store.interface import ABSENT, Item, Store, split_writes
 
 SLOT_PREFIX = "labeling/slots/"
 TURNS_KEY = "labeling/turns"
@@ -106,12 +107,17 @@ def _format_slot_key(round_index: int, position: int) -> str:
 
 async def write_slots(store: Store, round_index: int, slots: Sequence[Slot]) -> None:
     """Write in order, so that no claim passes a missing slot. A repetition changes nothing."""
-    if last_key := decode_turns(await store.get(TURNS_KEY)).last_slot_key:
-        await store.delete_range(SLOT_PREFIX, last_key + "~")
     keys = [_format_slot_key(round_index, position) for position in range(len(slots))]
-    for start in range(0, len(slots), MAX_TRANSACTION_OPERATIONS):
-        rows = slice(start, start + MAX_TRANSACTION_OPERATIONS)
-        await store.commit({}, dict(zip(keys[rows], map(codec.encode, slots[rows]), strict=True)))
+
+    async def delete_taken_slots() -> None:
+        if last_key := decode_turns(await store.get(TURNS_KEY)).last_slot_key:
+            await store.delete_range(SLOT_PREFIX, last_key + "~")
+
+    async def write_new_slots() -> None:
+        for writes in split_writes(dict(zip(keys, map(codec.encode, slots), strict=True))):
+            await store.commit({}, writes)
+
+    await asyncio.gather(delete_taken_slots(), write_new_slots())
 
 
 async def read_slot_progress(store: Store, now: float) -> SlotProgress:

@@ -18,9 +18,11 @@ class Blob(msgspec.Struct, frozen=True, array_like=True):
     byte_count: int = 0
 
 
-async def write_blob(store: Store, prefix: str, data: bytes) -> Blob:
+async def write_blob(
+    store: Store, prefix: str, data: bytes, max_inline_bytes: int = CHUNK_BYTES
+) -> Blob:
     """Store the chunks of `data` under `prefix`. They take effect when the result is stored."""
-    if len(data) <= CHUNK_BYTES:
+    if len(data) <= max_inline_bytes:
         return Blob(inline=data)
     chunk_prefix = f"{prefix}{hashlib.sha256(data).hexdigest()}/"
     for offset in range(0, len(data), CHUNK_BYTES):

@@ -98,7 +98,7 @@ class _Sequencer(NamedTuple):
 
 
 def _build_comparison(key: bytes, revision: int) -> dict[str, object]:
-    return {"key": key, "target": "MOD", "mod_revision": revision}
+    return {"key": key, "target": "MOD", "mod_revision": int(revision)}
 
 
 def build_write(key: bytes, value: bytes | None) -> dict[str, object]:

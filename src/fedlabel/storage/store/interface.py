@@ -1,6 +1,6 @@
 """The storage interface of site servers and coordinators."""
 
-from collections.abc import AsyncIterator, Mapping, Sequence, Sized
+from collections.abc import AsyncIterator, Iterator, Mapping, Sequence, Sized
 from typing import NamedTuple, Protocol
 
 from fedlabel.errors import InvalidInputError
@@ -9,8 +9,17 @@ MAX_TRANSACTION_OPERATIONS = 128
 """etcd's default limit. It applies separately to comparisons and to operations."""
 MAX_TRANSACTION_BYTES = 1_400_000
 """Keys and values of one transaction, with a margin below etcd's default of 1.5 MiB."""
+_MAX_PART_SIZE = MAX_TRANSACTION_OPERATIONS - 1
 ABSENT = 0
 """The revision of a key that does not exist."""
+
+
+class _NeverWritten(int):
+    pass
+
+
+NEVER_WRITTEN = _NeverWritten(ABSENT)
+"""`ABSENT` for a key with a new random name, for which a store need not search its archive."""
 
 
 class Item(NamedTuple):
@@ -66,6 +75,24 @@ async def iterate_items(
 def format_descending_key(prefix: str, number: int) -> str:
     """Return a key that sorts larger numbers first, so that a listing starts at the newest."""
     return f"{prefix}{10**12 - 1 - number:012d}"
+
+
+def split_writes(
+    writes: Mapping[str, bytes | None], max_bytes: int = MAX_TRANSACTION_BYTES
+) -> Iterator[dict[str, bytes | None]]:
+    """Yield `writes` in order, in parts that fit in one transaction with a comparison of each."""
+    part: dict[str, bytes | None] = {}
+    byte_count = 0
+    for key, value in writes.items():
+        item_bytes = 2 * len(key.encode()) + len(value or b"")
+        is_full = len(part) >= _MAX_PART_SIZE or byte_count + item_bytes > max_bytes
+        if part and is_full:
+            yield part
+            part, byte_count = {}, 0
+        part[key] = value
+        byte_count += item_bytes
+    if part:
+        yield part
 
 
 def check_operation_count(operations: Sized) -> None:

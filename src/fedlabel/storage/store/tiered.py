@@ -24,6 +24,7 @@ from fedlabel.storage.store.gateway import Gateway
 from fedlabel.storage.store.interface import (
     ABSENT,
     MAX_TRANSACTION_OPERATIONS,
+    NEVER_WRITTEN,
     Item,
     check_operation_count,
     check_transaction,
@@ -117,6 +118,7 @@ class TieredStore(EtcdStore):
             writes = {**writes, _DELETION_KEY: b""}
         # A key that has its expected, positive revision is in etcd, and has no valid archived copy.
         keys = [key for key in {*expected, *writes} if get_bucket(key) and expected.get(key, 0) < 1]
+        keys = [key for key in keys if expected.get(key) is not NEVER_WRITTEN]
         if not keys:
             return await self._commit_unchecked(expected, writes)
         if not self._is_archive_in_use:

@@ -42,9 +42,13 @@ from fedlabel.storage.store_server.archive_files import (
 )
 
 THRESHOLD_VARIABLE = "FEDLABEL_STORE_ARCHIVE_THRESHOLD"
-"""The fullest buckets are archived while etcd holds more than this many of their keys."""
+"""The fullest buckets are archived while etcd holds more than this many of their keys.
+
+A key counts once for each `_WEIGHT_BYTES` of the mean value.
+"""
 DEFAULT_THRESHOLD = 60_000
-"""Above the size of one import, whose records are all rewritten when they are published."""
+_WEIGHT_BYTES = 2048
+_SAMPLE_SIZE = 64
 _CONTENT_PATH = "/v1/archive/content"
 _FETCH_PATH = "/v1/archive/fetch"
 _TRANSFER_TIMEOUT_SECONDS = 60.0
@@ -178,9 +182,19 @@ class Archiver:
             await asyncio.sleep(1)
 
     async def _archive_excess(self, threshold: int) -> None:
-        if await self._etcd.count_keys(ARCHIVED_PREFIX) <= threshold:
+        # The keys are hashes, so the first ones are a uniform sample.
+        sample = await self._etcd.list_items(ARCHIVED_PREFIX, limit=_SAMPLE_SIZE)
+        weight = max(
+            1, sum(len(item.value) for item in sample) / _WEIGHT_BYTES / (len(sample) or 1)
+        )
+
+        async def weigh_keys(prefix: str) -> float:
+            tombstone_count = await self._etcd.count_keys(TOMBSTONE_PREFIX + prefix)
+            return weight * await self._etcd.count_keys(prefix) + tombstone_count
+
+        if await weigh_keys(ARCHIVED_PREFIX) <= threshold:
             return
-        counts = {name: await self._etcd.count_keys(ARCHIVED_PREFIX + name) for name in BUCKETS}
+        counts = {name: await weigh_keys(ARCHIVED_PREFIX + name) for name in BUCKETS}
         while sum(counts.values()) > threshold:
             bucket = max(counts, key=counts.__getitem__)
             await self.archive_bucket(bucket)

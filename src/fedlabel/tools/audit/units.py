@@ -2,7 +2,8 @@
 
 import numpy as np
 
-from fedlabel.services.site.assignments import format_assignment_id, iterate_assignments
+from fedlabel.services.site.labels.assignments import iterate_assignments
+from fedlabel.services.site.labels.events import format_assignment_id
 from fedlabel.services.worker.frame_registry import read_frame_index
 from fedlabel.storage.pool.frame_index import hash_frame_ids
 from fedlabel.storage.store.interface import Store

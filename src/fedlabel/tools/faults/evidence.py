@@ -15,7 +15,8 @@ from fedlabel.core.messages import Proposal
 from fedlabel.core.state import PublicState, apply_action, apply_results
 from fedlabel.services.coordinator.driver import open_alliance_log
 from fedlabel.services.protocol.models import ModelRegistry
-from fedlabel.services.site.assignments import Assignment, format_assignment_id, iterate_assignments
+from fedlabel.services.site.labels.assignments import iterate_assignments
+from fedlabel.services.site.labels.events import Assignment, format_assignment_id
 from fedlabel.services.site.records import EntryRecord, RestoreRecord, SiteRecord, SnapshotRecord
 from fedlabel.services.site.state import open_site_log
 from fedlabel.storage.pool.interface import Frame

@@ -7,7 +7,7 @@ from itertools import islice
 
 from fedlabel.client import Client, JsonObject
 from fedlabel.errors import ConflictError
-from fedlabel.services.site.assignments import ANSWERED_STATES, format_assignment_id
+from fedlabel.services.site.labels.events import ANSWERED_STATES, format_assignment_id
 from fedlabel.storage.pool.hashing import hash_unit
 from fedlabel.tools.faults.clients import Clients
 from fedlabel.tools.faults.frames import CLASSES, FEATURE_COUNT, parse_true_label

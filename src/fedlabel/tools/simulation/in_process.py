@@ -11,8 +11,8 @@ from fedlabel.services.coordinator.driver import RoundDriver
 from fedlabel.services.coordinator.rounds import RoundRegistry, RoundSummary
 from fedlabel.services.protocol.models import ModelRegistry
 from fedlabel.services.site.entry_records import SiteIdentity
-from fedlabel.services.site.labeling import LabelingQueue
 from fedlabel.services.site.participant import Participant
+from fedlabel.services.site.queue.labeling import LabelingQueue
 from fedlabel.services.web.concurrency import run_inline
 from fedlabel.storage.pool.memory import MemoryPool
 from fedlabel.storage.store.interface import Store

@@ -1,6 +1,5 @@
 """Claims: an expert's open frame, and the operator's list of them."""
 
-import asyncio
 from datetime import datetime
 
 import msgspec
@@ -8,7 +7,7 @@ import msgspec
 from fedlabel.errors import NotFoundError, UnavailableError
 from fedlabel.services.site.api.images import ImageExecutor, resolve_image
 from fedlabel.services.site.api.services import SiteApi, SiteServices
-from fedlabel.services.site.assignments import CLAIM_PREFIX, list_indexed_ids
+from fedlabel.services.site.labels.assignments import list_ids, read_assignments
 from fedlabel.services.web.accounts import Account
 from fedlabel.services.web.documents import convert_time
 from fedlabel.services.web.endpoints import EXPERT, OPERATOR, Page, endpoint
@@ -75,9 +74,8 @@ class ClaimApi(SiteApi):
     @endpoint("GET", "/v1/claims", OPERATOR)
     async def list_claims(self) -> Page[OpenClaim]:
         """List the frames that experts have claimed and not answered, oldest first."""
-        store, queue = self._services.store, self._services.queue
-        ids = await list_indexed_ids(store, CLAIM_PREFIX)
-        assignments = await asyncio.gather(*map(queue.get_assignment, ids))
+        store = self._services.store
+        assignments = await read_assignments(store, await list_ids(store, "claimed"))
         claims = [
             OpenClaim(
                 item.assignment_id, item.frame.frame_id, item.expert, convert_time(item.claimed_at)

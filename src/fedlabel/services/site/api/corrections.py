@@ -7,14 +7,14 @@ from msgspec.structs import asdict
 
 from fedlabel.services.site.api.labels import AssignmentItem, describe_assignment
 from fedlabel.services.site.api.services import SiteApi
-from fedlabel.services.site.assignments import Assignment, AssignmentState
-from fedlabel.services.site.corrections import (
+from fedlabel.services.site.label_cutoffs import is_former_label_pending
+from fedlabel.services.site.labels.corrections import (
     Correction,
     Training,
     classify_training,
     correct_label,
-    is_former_label_pending,
 )
+from fedlabel.services.site.labels.events import Assignment, AssignmentState
 from fedlabel.services.web.accounts import Account
 from fedlabel.services.web.documents import convert_time
 from fedlabel.services.web.endpoints import (

@@ -15,12 +15,9 @@ from fedlabel.learning.model.encoder import Encoder
 from fedlabel.learning.settings import get_learner
 from fedlabel.services.site.api.models import Threshold, fit_current_site_model, get_local_version
 from fedlabel.services.site.api.services import SiteApi, SiteServices
-from fedlabel.services.site.assignments import (
-    AssignmentState,
-    format_assignment_id,
-    read_assignments,
-)
 from fedlabel.services.site.evaluation.local_fits import get_version_review, review_classifier
+from fedlabel.services.site.labels.assignments import read_assignments
+from fedlabel.services.site.labels.events import AssignmentState, format_assignment_id
 from fedlabel.services.web.endpoints import OPERATOR, Index, endpoint
 from fedlabel.storage.pool.interface import Frame
 

@@ -9,10 +9,10 @@ import msgspec
 
 from fedlabel.errors import ConflictError, InvalidInputError, NotFoundError, UnavailableError
 from fedlabel.services.site.api.services import SiteApi
-from fedlabel.services.site.assignments import Assignment, format_assignment_id, read_assignments
-from fedlabel.services.site.corrections import find_by_frame_ids
 from fedlabel.services.site.erasure import Erasure, ErasureStage
 from fedlabel.services.site.evaluation.held_out import read_held_out
+from fedlabel.services.site.labels.assignments import find_by_frame_ids, read_assignments
+from fedlabel.services.site.labels.events import Assignment, format_assignment_id
 from fedlabel.services.web.accounts import Account
 from fedlabel.services.web.documents import convert_time
 from fedlabel.services.web.endpoints import OPERATOR, endpoint

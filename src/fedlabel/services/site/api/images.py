@@ -14,7 +14,7 @@ from urllib3 import encode_multipart_formdata
 
 from fedlabel.errors import FedlabelError, ForbiddenError, NotFoundError, UnavailableError
 from fedlabel.services.site.api.services import SiteServices
-from fedlabel.services.site.assignments import read_assignments
+from fedlabel.services.site.labels.assignments import read_assignments
 from fedlabel.services.site.previews import create_preview
 from fedlabel.services.site.slot_queue import list_next_assignment_ids
 from fedlabel.services.web.accounts import Account

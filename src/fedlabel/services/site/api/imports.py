@@ -11,19 +11,8 @@ import numpy as np
 
 from fedlabel.errors import ConflictError
 from fedlabel.services.site.api.services import SiteApi, SiteServices
-from fedlabel.services.site.assignments import (
-    ANSWERED_STATES,
-    UNANSWERED_STATES,
-    WRITE_GUARDS,
-    Assignment,
-    check_guards,
-    format_assignment_id,
-    read_assignments,
-)
-from fedlabel.services.site.corrections import Correction, classify_training
 from fedlabel.services.site.frame_lookup import (
     BatchHashes,
-    backfill_frame_index,
     is_lookup_current,
     list_group_links,
     list_matching_frames,
@@ -32,7 +21,16 @@ from fedlabel.services.site.frame_lookup import (
 from fedlabel.services.site.import_guard import check_against_model, check_extractor_features
 from fedlabel.services.site.import_registration import list_blocked_units, register_import
 from fedlabel.services.site.import_rows import select_unit_labels
-from fedlabel.services.site.imports import (
+from fedlabel.services.site.labels.assignments import read_assignments
+from fedlabel.services.site.labels.corrections import Correction, classify_training
+from fedlabel.services.site.labels.events import (
+    ANSWERED_STATES,
+    UNANSWERED_STATES,
+    Assignment,
+    format_assignment_id,
+)
+from fedlabel.services.site.labels.guards import WRITE_GUARDS, check_guards
+from fedlabel.services.site.labels.imports import (
     IMPORT_WRITE_POLICY,
     ImportSource,
     StaleLookupError,
@@ -89,7 +87,6 @@ class ImportApi(SiteApi):
         """
         await self._services.participant.wait_for_punctual_round()  # Its load would show.
         batch, labels = await read_label_file(self._services, upload, require_features=False)
-        await backfill_frame_index(self._services.store)
         for _ in range(_MAX_RETRY_COUNT):
             with contextlib.suppress(StaleLookupError):
                 return await self._import_batch(account, batch, labels, replace, confirm)

@@ -8,8 +8,8 @@ import msgspec
 from fedlabel.core.accounting import FULL_WEIGHT
 from fedlabel.errors import ConflictError, InvalidInputError
 from fedlabel.services.site.api.services import SiteServices
-from fedlabel.services.site.assignments import Assignment, AssignmentState
-from fedlabel.services.site.corrections import find_answers
+from fedlabel.services.site.labels.corrections import find_answers
+from fedlabel.services.site.labels.events import Assignment, AssignmentState
 from fedlabel.services.web.accounts import Account
 from fedlabel.services.web.documents import convert_day
 from fedlabel.services.web.endpoints import (

@@ -7,10 +7,8 @@ import msgspec
 
 from fedlabel.errors import ConflictError
 from fedlabel.services.site.api.services import SiteApi
-from fedlabel.services.site.assignments import (
-    QUEUE_PREFIX,
-    list_unanswered_ids,
-)
+from fedlabel.services.site.labels.assignments import count_states
+from fedlabel.services.site.queue.picks import list_unanswered_ids
 from fedlabel.services.site.reports import ParticipantStatus
 from fedlabel.services.site.slot_queue import cancel_batch
 from fedlabel.services.web.documents import Schedule
@@ -72,9 +70,8 @@ class QueueApi(SiteApi):
     @endpoint("GET", "/v1/queue", STAFF)
     async def get_queue(self) -> QueueStatus:
         """Tell how many frames are queued, or why none is and when more can come."""
-        # Labeling pages read this at every turn, so it must not count the whole label history.
         services, uplink = self._services, self._services.uplink
-        queued_count = await services.store.count_keys(QUEUE_PREFIX)
+        queued_count = (await count_states(services.store)).queued_count
         protocol = await services.participant.get_status()
         batch = protocol.batch
         reason, until = await self._find_empty_reason(protocol)

@@ -13,7 +13,7 @@ from fedlabel.services.predictions import read_table
 from fedlabel.services.site.api import defects
 from fedlabel.services.site.api.exports import check_extractor, get_public_metadata
 from fedlabel.services.site.api.services import SiteApi
-from fedlabel.services.site.assignments import AssignmentState
+from fedlabel.services.site.labels.events import AssignmentState
 from fedlabel.services.web.bodies import MAX_SMALL_CONTENT_BYTES
 from fedlabel.services.web.endpoints import OPERATOR, endpoint
 from fedlabel.storage.pool.hashing import hash_unit

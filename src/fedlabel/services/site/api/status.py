@@ -14,9 +14,9 @@ from fedlabel.services.site.api.warnings import (
     list_pool_warnings,
     list_protocol_warnings,
 )
-from fedlabel.services.site.assignments import WRITE_GUARDS
 from fedlabel.services.site.evaluation.quality import QualityReport, read_report
-from fedlabel.services.site.labeling import LabelingCounts
+from fedlabel.services.site.labels.assignments import LabelingCounts
+from fedlabel.services.site.labels.guards import WRITE_GUARDS
 from fedlabel.services.site.reports import ParticipantStatus, PrivacyReport
 from fedlabel.services.site.upload_totals import UploadTotals, read_upload_totals
 from fedlabel.services.web.concurrency import CoalescedRead

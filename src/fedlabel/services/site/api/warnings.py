@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-from fedlabel.services.site.assignments import REGRESSION_MESSAGE
+from fedlabel.services.site.labels.guards import REGRESSION_MESSAGE
 from fedlabel.services.site.reports import ParticipantStatus
 from fedlabel.services.site.uplink import Uplink
 from fedlabel.services.site.upload_totals import UploadTotals

@@ -24,8 +24,9 @@ from fedlabel.learning.model.metadata import describe_untrained_version
 from fedlabel.learning.model.novelty import fit_pool_profile
 from fedlabel.learning.model.site_model import POOL_SAMPLE_COUNT, fit_site_model
 from fedlabel.services.protocol.models import Approval, ModelRegistry
-from fedlabel.services.site.assignments import Assignment, list_recent_labels
 from fedlabel.services.site.evaluation.held_out import read_held_out
+from fedlabel.services.site.labels.assignments import list_recent_labels
+from fedlabel.services.site.labels.events import Assignment
 from fedlabel.storage.pool.interface import Pool, PoolView
 from fedlabel.storage.store.interface import Store
 

@@ -12,11 +12,12 @@ from fedlabel.core import codec
 from fedlabel.errors import NotFoundError, UnavailableError
 from fedlabel.learning.model.classifier import Classifier
 from fedlabel.services.protocol.models import Approval, ModelRegistry
-from fedlabel.services.site.assignments import Assignment, list_recent_labels
 from fedlabel.services.site.evaluation.drift import MAX_DISTANCE, Drift, measure_drift
 from fedlabel.services.site.evaluation.held_out import HELD_OUT_KEY, read_held_out
 from fedlabel.services.site.evaluation.local_fits import measure_pool_profile
 from fedlabel.services.site.evaluation.version_scores import VersionQuality, VersionScorer
+from fedlabel.services.site.labels.assignments import list_recent_labels
+from fedlabel.services.site.labels.events import Assignment
 from fedlabel.services.web.concurrency import CoalescedRead, run_periodically
 from fedlabel.storage.pool.interface import Pool
 from fedlabel.storage.store.interface import ABSENT, Item, Store

@@ -19,9 +19,9 @@ from fedlabel.learning.model.monitoring import (
     estimate_difference_error,
     fit_local_model,
 )
-from fedlabel.services.site.assignments import Assignment
 from fedlabel.services.site.evaluation.held_out import HeldOutSet
 from fedlabel.services.site.evaluation.local_fits import is_version_trained
+from fedlabel.services.site.labels.events import Assignment
 
 _MIN_WARNING_LABEL_COUNT = 50
 _MAX_LABEL_DROP = 0.08

@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Iterator, Sequence
 
 from fedlabel.core.accounting import FULL_WEIGHT
-from fedlabel.services.site.assignments import format_assignment_id
+from fedlabel.services.site.labels.events import format_assignment_id
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.tools.faults.evidence import CommittedDraw, Evidence, index_weights
 from fedlabel.tools.faults.history import (

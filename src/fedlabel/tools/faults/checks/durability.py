@@ -6,7 +6,7 @@ import math
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
 
-from fedlabel.services.site.assignments import Assignment
+from fedlabel.services.site.labels.events import Assignment
 from fedlabel.tools.faults.checks.training import TrainingReplay
 from fedlabel.tools.faults.evidence import Evidence, Transition
 from fedlabel.tools.faults.history import (

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from fedlabel.core import codec
 from fedlabel.core.entries import Commit, Step
 from fedlabel.core.messages import Proposal
-from fedlabel.services.site.assignments import DEPARTURE_KEY
+from fedlabel.services.site.labels.guards import DEPARTURE_KEY
 from fedlabel.services.site.records import EntryRecord
 from fedlabel.services.site.round_outputs import write_round_outputs
 from fedlabel.services.site.state import SiteState, finish_action, prepare_action

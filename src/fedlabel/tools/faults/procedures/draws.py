@@ -8,7 +8,7 @@ from functools import partial
 from fedlabel.client import Client
 from fedlabel.core.ledger import Draw
 from fedlabel.errors import ConflictError, NotFoundError
-from fedlabel.services.site.assignments import format_assignment_id
+from fedlabel.services.site.labels.events import format_assignment_id
 from fedlabel.storage.node.config import STORE_ROLES, Role
 from fedlabel.storage.pool.hashing import Domain, hash_text
 from fedlabel.storage.pool.interface import Frame

@@ -6,9 +6,10 @@ import random
 
 import numpy as np
 
-from fedlabel.services.site.assignments import format_assignment_id, read_assignments
 from fedlabel.services.site.import_registration import list_blocked_units
-from fedlabel.services.site.imports import ImportResult, ImportSource, LabelImporter
+from fedlabel.services.site.labels.assignments import read_assignments
+from fedlabel.services.site.labels.events import format_assignment_id
+from fedlabel.services.site.labels.imports import ImportResult, ImportSource, LabelImporter
 from fedlabel.storage.pool.frame_index import EMPTY_INDEX
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.tools.faults.history import LabelSave, SkippedImport
@@ -39,7 +40,9 @@ async def import_pool_frames(
         times, result = await nodes.call_until_answered(site_name, call)
         # An expert may have answered during the retries, which makes the row a duplicate.
         stored = await read_assignments(site.store, ids)
-        answered_ids = {item.assignment_id for item in stored if item.expert and not item.import_id}
+        answered_ids = {
+            item.assignment_id for item in stored if item.expert and not item.is_imported
+        }
         nodes.history += [
             SkippedImport(*times, site_name, frame.frame_id)
             if frame.frame_id in result.skipped_frame_ids

@@ -15,7 +15,7 @@ from fedlabel.operations.backup.bulk_writes import delete_prefix
 from fedlabel.operations.backup.store import restore_store
 from fedlabel.operations.deployment.federation_edits import add_member, remove_member
 from fedlabel.services.coordinator.driver import open_alliance_log
-from fedlabel.services.site.assignments import cancel_unanswered_picks
+from fedlabel.services.site.queue.picks import cancel_unanswered_picks
 from fedlabel.storage.store.interface import iterate_items
 from fedlabel.storage.store.memory import MemoryStore
 from fedlabel.tools.faults.evidence import Evidence, SiteEvidence

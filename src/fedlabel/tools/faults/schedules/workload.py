@@ -17,8 +17,9 @@ from fedlabel.errors import (
 )
 from fedlabel.services.coordinator.rounds import RoundRegistry, RoundSummary
 from fedlabel.services.protocol.models import ModelRegistry
-from fedlabel.services.site.assignments import CLAIM_PREFIX, Assignment
-from fedlabel.services.site.labeling import LabelingQueue
+from fedlabel.services.site.labels.assignments import list_ids
+from fedlabel.services.site.labels.events import Assignment
+from fedlabel.services.site.queue.labeling import LabelingQueue
 from fedlabel.services.site.slot_queue import read_slot_progress
 from fedlabel.storage.tables.frames import FrameBatch
 from fedlabel.tools.faults.history import (
@@ -108,7 +109,7 @@ class Workload:
         if site_name in self._departed_sites or not self._is_staffed(site_name):
             return False
         progress = await read_slot_progress(site.store, now + site.clock_offset_seconds)
-        return bool(progress.today_count or await site.store.count_keys(CLAIM_PREFIX))
+        return bool(progress.today_count or await list_ids(site.store, "claimed"))
 
     def _is_staffed(self, site_name: str) -> bool:
         now, return_time = self._nodes.alliance.time, self._nodes.return_times.get(site_name, 0)

@@ -1,43 +1,46 @@
 """Claims and labels. They need only the site store, so they continue during a partition."""
 
 import asyncio
-import math
 import time
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace as replace_fields
 
 from fedlabel.core import codec
-from fedlabel.errors import ConflictError, EarlyClaimError, ForbiddenError, NotFoundError
-from fedlabel.services.site.assignments import (
-    ASSIGNMENT_PREFIX,
-    CLAIM_PREFIX,
-    CUTOFF_KEY,
-    MISSING_MESSAGE,
-    REVIEW_PREFIX,
-    UNPUBLISHED_PREFIX,
-    WRITE_GUARDS,
-    Assignment,
-    AssignmentState,
-    check_guards,
-    create_writes,
+from fedlabel.errors import ConflictError, EarlyClaimError, ForbiddenError
+from fedlabel.services.site.labels.assignments import (
+    LabelingCounts,
+    count_states,
     get_assignment,
-    iterate_assignments,
-    read_assignments,
+    list_page,
+    parse_units,
+    read_for_update,
+    read_units,
 )
-from fedlabel.services.site.assignments import LabelingCounts as LabelingCounts
-from fedlabel.services.site.corrections import Correction
-from fedlabel.services.site.imports import LabelImporter
+from fedlabel.services.site.labels.corrections import Correction
+from fedlabel.services.site.labels.events import LABELED, STATES, Assignment, AssignmentState
+from fedlabel.services.site.labels.guards import WRITE_GUARDS, check_guards
+from fedlabel.services.site.labels.imports import LabelImporter
+from fedlabel.services.site.labels.log import LogIndex, append_events, read_index
+from fedlabel.services.site.labels.training import CUTOFF_KEY
 from fedlabel.services.site.slot_queue import SLOT_PREFIX, TURNS_KEY, Slot, Turns, decode_turns
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.store.interface import ABSENT, Item, Store
 
+CLAIM_PREFIX = "labeling/claims/"
+"""For each expert, the id of the last claim until they answer it. It may have been cancelled."""
 _CLAIM_WINDOW_SIZE = 32
-_MAX_READS_PER_PICK = 5
-"""Bounds the time for one page of picks, which may be rare among imported labels."""
 
 AssignmentPage = tuple[list[Assignment], str | None]
+
+
+class _Pick(NamedTuple):
+    """A cached assignment. It is still current if the comparisons of `expected` succeed."""
+
+    assignment: Assignment
+    log_index: LogIndex
+    expected: Mapping[str, int]
 
 
 class _Answer(NamedTuple):
@@ -49,8 +52,8 @@ class _Answer(NamedTuple):
 class _QueuedSlot(NamedTuple):
     key: str
     slot: Slot
-    record: Item | None
-    """That of the slot's assignment, if it is still queued."""
+    pick: _Pick | None
+    """The slot's assignment, if it is still queued."""
 
 
 class LabelingQueue:
@@ -61,14 +64,13 @@ class LabelingQueue:
         self._window: list[_QueuedSlot] = []
         """The slots after those of `_turns`. Both may be stale, so a commit compares revisions."""
         self._window_lock = asyncio.Lock()
-        self._claimed_items: dict[str, Item] = {}
-        """Each expert's open assignment. It may be stale, so a commit must compare its revision."""
+        self._claims: dict[str, _Pick] = {}
         self._idle_experts: set[str] = set()
 
     async def release_frames(self) -> None:
-        """Drop the cached records. etcd also logs a transaction whose comparison fails."""
+        """Drop the cached frames. etcd also logs a transaction whose comparison fails."""
         async with self._window_lock:
-            self._window, self._claimed_items = [], {}
+            self._window, self._claims = [], {}
 
     async def claim(self, expert: str, now: float | None = None) -> Assignment | None:
         """Return the expert's open assignment, or else give them the next slot.
@@ -93,9 +95,8 @@ class LabelingQueue:
                     head.slot.assignment_id
                 )
                 wait_seconds = turns.compute_wait_seconds(expert, now)
-                must_wait = (
-                    wait_seconds or is_blank
-                )  # Also when catching up, a call takes one turn.
+                # Also when catching up, a call takes one turn.
+                must_wait = wait_seconds or is_blank
                 if head and is_available and not (head.slot.frame_seconds and must_wait):
                     if assignment := await self._take_slot(turns, expert, now):
                         return assignment
@@ -115,51 +116,52 @@ class LabelingQueue:
             check_guards(*guards)
             if claim is None:
                 return None
-            item = _require_item(await self._store.get(_get_assignment_key(claim)))
-            assignment = codec.decode(item.value, Assignment)
-            if assignment.state != "claimed" or assignment.expert != expert:
-                continue
-            if await self._confirm_item(item):
-                self._claimed_items[expert] = item
-                return assignment
+            pick = _Pick(*await read_for_update(self._store, codec.decode(claim.value, str)))
+            pick = pick._replace(expected={**pick.expected, claim.key: claim.revision})
+            if pick.assignment.state != "claimed":
+                await self._store.commit(pick.expected, {claim.key: None})
+            elif await self._store.commit(pick.expected, {}):
+                self._claims[expert] = pick
+                return pick.assignment
 
     async def confirm_assignment(self, assignment_id: str) -> Assignment:
-        """Return the current record, to acknowledge an answer that an earlier attempt has saved."""
+        """Return the current state, to acknowledge an answer that an earlier attempt has saved."""
         while True:
-            item, *guards = await self._store.get_many(
-                [ASSIGNMENT_PREFIX + assignment_id, *WRITE_GUARDS]
-            )
-            check_guards(*guards)
-            if await self._confirm_item(_require_item(item)):
-                break
-        assignment = await self.get_assignment(assignment_id)
-        _check_not_erased(assignment)
-        return assignment
-
-    async def _confirm_item(self, item: Item) -> bool:
-        """Commit a comparison, because rollback detection covers only this replica's commits."""
-        return await self._store.commit({item.key: item.revision}, {}) is not None
+            assignment, _, expected = await read_for_update(self._store, assignment_id)
+            if await self._store.commit(expected, {}):
+                _check_not_erased(assignment)
+                return assignment
 
     async def _take_slot(self, turns: Turns, expert: str, now: float) -> Assignment | None:
         """Try once to take the window's first slot. Call it under the window's lock."""
-        (key, slot, record), new = self._window.pop(0), None
-        if record or slot.frame_seconds:
+        (key, slot, pick), claim_key = self._window.pop(0), CLAIM_PREFIX + expert
+        if pick or slot.frame_seconds:
             turns = turns.add_turn(key, slot, expert, now)
         else:
             turns = replace_fields(turns, last_slot_key=key)
         expected = {TURNS_KEY: self._turns.revision if self._turns else ABSENT, **WRITE_GUARDS}
-        expected[CLAIM_PREFIX + expert] = ABSENT
-        writes: dict[str, bytes | None] = {}
-        if record:
-            old = codec.decode(record.value, Assignment)
-            new = replace_fields(old, state="claimed", expert=expert, claimed_at=now)
-            expected[record.key], writes = record.revision, create_writes(old, new)
-        window, self._window, value = self._window, [], codec.encode(turns)
-        if (revision := await self._store.commit(expected, {TURNS_KEY: value, **writes})) is None:
+        expected[claim_key] = ABSENT
+        window, self._window, writes = self._window, [], {TURNS_KEY: codec.encode(turns)}
+        new = pick and replace_fields(
+            pick.assignment, state="claimed", expert=expert, claimed_at=now
+        )
+        if pick and new:
+            writes[claim_key], expected = (
+                codec.encode(new.assignment_id),
+                {**expected, **pick.expected},
+            )
+            revision = await append_events(
+                self._store, pick.log_index, [new], expected, writes, is_exclusive=False
+            )
+        else:
+            revision = await self._store.commit(expected, writes)
+        if revision is None:
             return None
-        self._turns, self._window = Item(TURNS_KEY, value, revision), window
-        if record and new:
-            self._claimed_items[expert] = Item(record.key, codec.encode(new), revision)
+        self._turns, self._window = Item(TURNS_KEY, writes[TURNS_KEY], revision), window
+        if pick and new:
+            self._claims[expert] = _Pick(
+                new, pick.log_index, {**pick.expected, claim_key: revision}
+            )
         return new
 
     async def save_label(
@@ -189,48 +191,37 @@ class LabelingQueue:
     async def _save_answer(
         self, assignment_id: str, expert: str, answer: _Answer, replace: bool, now: float | None
     ) -> Assignment:
-        key = ASSIGNMENT_PREFIX + assignment_id
-        claimed = self._claimed_items.pop(expert, None)
-        if claimed and claimed.key == key:
-            old = codec.decode(claimed.value, Assignment)
-            expected = {key: claimed.revision, **WRITE_GUARDS}
-            if saved := await self._commit_answer(old, answer, expected, now):
-                self._idle_experts.add(expert)
-                return saved
+        claim_key, pick = CLAIM_PREFIX + expert, self._claims.pop(expert, None)
+        is_cached = pick and pick.assignment.assignment_id == assignment_id
+        if pick and is_cached and (saved := await self._commit_answer(pick, answer, now)):
+            self._idle_experts.add(expert)
+            return saved
         while True:
-            found, cutoff, *guards = await self._store.get_many([key, CUTOFF_KEY, *WRITE_GUARDS])
-            check_guards(*guards)
-            item = _require_item(found)
-            old = codec.decode(item.value, Assignment)
-            expected = {key: item.revision, **WRITE_GUARDS}
-            if old.expert != expert:
-                raise ForbiddenError(f"assignment {assignment_id} is not claimed by this expert")
-            if old.state == "cancelled" or (old.import_id and not old.history):
-                cause = "an operator or a site restore"
-                if old.import_id is not None:
-                    cause = "an import of its label"
-                raise ConflictError(f"assignment {assignment_id} was cancelled by {cause}")
-            _check_not_erased(old)
-            if old.state != "claimed":
+            claim, cutoff = await self._store.get_many([claim_key, CUTOFF_KEY])
+            old, index, expected = await read_for_update(self._store, assignment_id)
+            _check_claim(old, expert)
+            if old.state == "claimed":
+                expected[claim_key] = claim.revision if claim else ABSENT
+            else:
                 first = old.history[0] if old.history and not replace else old
                 if answer == (first.state, first.label, first.note):
-                    if await self._confirm_item(item):
+                    if await self._store.commit(expected, {}):
                         return old
                     continue
                 expected[CUTOFF_KEY] = cutoff.revision if cutoff else ABSENT
-                # The record's own revision changes when it is archived.
-                saved_item = await self._store.get(UNPUBLISHED_PREFIX + assignment_id) or item
-                _check_replacement(old, replace, saved_item.revision < expected[CUTOFF_KEY])
-            if saved := await self._commit_answer(old, answer, expected, now):
+                _check_replacement(old, replace, old.revision < expected[CUTOFF_KEY])
+            if saved := await self._commit_answer(_Pick(old, index, expected), answer, now):
                 return saved
 
     async def _commit_answer(
-        self, old: Assignment, answer: _Answer, expected: Mapping[str, int], now: float | None
+        self, pick: _Pick, answer: _Answer, now: float | None
     ) -> Assignment | None:
-        new = replace_fields(old, **answer._asdict())
-        if old.state != "claimed":  # `replaced_at` increases even if the servers' clocks differ.
-            new = replace_fields(new, replaced_at=max(float(now or 0), old.replaced_at + 0.001))
-        return new if await self._store.commit(expected, create_writes(old, new)) else None
+        old, index, expected = pick
+        new, writes = replace_fields(old, **answer._asdict()), {f"{CLAIM_PREFIX}{old.expert}": None}
+        if is_replacement := old.state != "claimed":
+            new, writes = replace_fields(new, changed_at=old.compute_successor_time(now or 0)), {}
+        is_saved = await append_events(self._store, index, [new], expected, writes, is_replacement)
+        return new if is_saved else None
 
     async def import_labels(
         self, labeled_frames: Sequence[tuple[Frame, int]], corrections: Sequence[Correction] = ()
@@ -244,72 +235,49 @@ class LabelingQueue:
 
     async def list_reviews(self, cursor: str | None = None, limit: int = 1000) -> AssignmentPage:
         """List the answers of "other defect" that no operator has corrected yet."""
-        after = REVIEW_PREFIX + (cursor or "")
-        entries = await self._store.list_items(REVIEW_PREFIX, after=after, limit=limit)
-        assignment_ids = [codec.decode(entry.value, str) for entry in entries]
-        found = await read_assignments(self._store, assignment_ids)
-        next_cursor = assignment_ids[-1] if len(entries) == limit else None
-        return [item for item in found if item.state == "other_defect"], next_cursor
+        code = STATES.index("other_defect")
+        return await list_page(self._store, cursor or "", limit, lambda table: table.states == code)
 
     async def list_assignments(
         self, cursor: str | None = None, limit: int = 1000
     ) -> AssignmentPage:
         """List the frames that rounds have picked. Imported labels are not among them."""
-        return await self._list_page(
-            cursor,
-            limit,
-            lambda record: record.round_index is not None,
-            _MAX_READS_PER_PICK * limit,
-        )
+        return await list_page(self._store, cursor or "", limit, lambda table: table.is_picked)
 
     async def list_labels(self, cursor: str | None = None, limit: int = 1000) -> AssignmentPage:
-        return await self._list_page(cursor, limit, lambda record: record.state == "labeled")
+        return await list_page(
+            self._store, cursor or "", limit, lambda table: table.states == LABELED
+        )
 
     async def get_counts(self) -> LabelingCounts:
-        return await self.importer.get_counts()
+        return await count_states(self._store)
 
     async def _read_window(self) -> None:
         self._turns = await self._store.get(TURNS_KEY)
         after = decode_turns(self._turns).last_slot_key
         items = await self._store.list_items(SLOT_PREFIX, after=after, limit=_CLAIM_WINDOW_SIZE)
         slots = [codec.decode(item.value, Slot) for item in items]
-        keys = [ASSIGNMENT_PREFIX + slot.assignment_id for slot in slots if slot.assignment_id]
-        records = filter(None, await self._store.get_many(keys) if keys else ())
-        queued = {
-            record.key: record
-            for record in records
-            if codec.decode(record.value, Assignment).state == "queued"
+        index = await read_index(self._store)  # A slot is written after its pick.
+        expected = index.get_guards() | WRITE_GUARDS
+        units = parse_units(slot.assignment_id for slot in slots if slot.assignment_id)
+        picks = {
+            item.assignment_id: _Pick(item, index, expected)
+            for item in await read_units(self._store, units, index)
+            if item.state == "queued"
         }
         self._window = [
-            _QueuedSlot(item.key, slot, queued.get(ASSIGNMENT_PREFIX + slot.assignment_id))
+            _QueuedSlot(item.key, slot, picks.get(slot.assignment_id))
             for item, slot in zip(items, slots, strict=True)
         ]
 
-    async def _list_page(
-        self,
-        cursor: str | None,
-        limit: int,
-        is_included: Callable[[Assignment], bool],
-        max_read_count: float = math.inf,
-    ) -> AssignmentPage:
-        page, read_count = [], 0
-        async for assignment in iterate_assignments(self._store, cursor or ""):
-            if is_included(assignment):
-                page.append(assignment)
-            read_count += 1
-            if len(page) == limit or read_count >= max_read_count:
-                return page, assignment.assignment_id
-        return page, None
 
-
-def _get_assignment_key(index_item: Item) -> str:
-    return ASSIGNMENT_PREFIX + codec.decode(index_item.value, str)
-
-
-def _require_item(item: Item | None) -> Item:
-    if item is None:
-        raise NotFoundError(MISSING_MESSAGE)
-    return item
+def _check_claim(old: Assignment, expert: str) -> None:
+    if old.expert != expert:
+        raise ForbiddenError(f"assignment {old.assignment_id} is not claimed by this expert")
+    if old.state == "cancelled" or (old.is_imported and not old.history):
+        cause = "an import of its label" if old.is_imported else "an operator or a site restore"
+        raise ConflictError(f"assignment {old.assignment_id} was cancelled by {cause}")
+    _check_not_erased(old)
 
 
 def _check_not_erased(assignment: Assignment) -> None:

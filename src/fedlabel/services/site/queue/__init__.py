@@ -1,0 +1,1 @@
+"""The queue of the experts: picks, claims and answers."""
