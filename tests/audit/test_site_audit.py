@@ -138,8 +138,8 @@ async def test_label_sums_are_recomputed_only_by_their_own_learner(monkeypatch, 
     sum_labels, learner = replay.sum_labels, get_learner(alliance.federation)
 
     def compute_other_sum(*arguments):
-        vector, *rest = sum_labels(*arguments)
-        return -vector, *rest
+        result = sum_labels(*arguments)
+        return result._replace(vector=-result.vector)
 
     monkeypatch.setattr(replay, "sum_labels", compute_other_sum)
     monkeypatch.setattr(type(learner), "version", learner.version + is_upgraded)

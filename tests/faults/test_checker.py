@@ -317,7 +317,7 @@ def test_a_failure_that_only_a_defect_would_cause_is_reported(monkeypatch):
     sum_labels = label_sums.sum_labels
 
     def fail_for_outliers(public, query, labels, features):
-        assert all(row.mean() < 4 for row in features.values())
+        assert all(row.mean() < 4 for row in features)
         return sum_labels(public, query, labels, features)
 
     monkeypatch.setattr(label_sums, "sum_labels", fail_for_outliers)

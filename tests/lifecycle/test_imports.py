@@ -12,13 +12,14 @@ from msgspec.structs import replace
 from benchmarks.support.queues import queue_assignments
 from fedlabel.core.accounts import LabelAccounts
 from fedlabel.errors import ConflictError, UnavailableError
-from fedlabel.services.site.label_sums import read_features
 from fedlabel.services.site.labels import imports
 from fedlabel.services.site.labels.assignments import (
     read_assignments,
 )
 from fedlabel.services.site.labels.corrections import Correction, classify_training, correct_label
 from fedlabel.services.site.labels.events import Assignment, format_assignment_id
+from fedlabel.services.site.labels.features import read_features
+from fedlabel.services.site.labels.log import read_index
 from fedlabel.services.site.labels.training import publish_labels
 from fedlabel.services.site.queue.labeling import LabelingQueue
 from fedlabel.storage.pool.frame_index import EMPTY_INDEX
@@ -248,7 +249,7 @@ async def test_correction_by_another_frame_changes_only_the_features_of_its_clas
     store, queue = await create_site()
     sibling = Frame(25, "sibling", np.full(2, 9, np.float32))
     normal = await cut_off_labels(store)
-    cached = await read_features(store, normal, {})
+    cached = await read_features(store, await read_index(store), normal)
     correction = create_correction(25, 1)._replace(frame=sibling)
     store.remaining_commit_count = 3
     with pytest.raises(UnavailableError):
@@ -256,6 +257,6 @@ async def test_correction_by_another_frame_changes_only_the_features_of_its_clas
     assert (await queue.get_assignment(correction.assignment_id)).frame.frame_id == "frame-25"
     store.remaining_commit_count = math.inf
     await queue.import_labels([], [correction])
-    for labels, cache, expected in (await cut_off_labels(store), cached, 9), (normal, {}, 25):
-        features = await read_features(store, labels, cache)
-        assert [row.tolist() for key, row in features.items() if key[0] == 25] == [[expected] * 2]
+    for labels, cache, expected in (await cut_off_labels(store), [cached], 9), (normal, [], 25):
+        features = await read_features(store, await read_index(store), labels, *cache)
+        assert [row.tolist() for row in features.rows[features.units == 25]] == [[expected] * 2]

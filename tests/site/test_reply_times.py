@@ -20,8 +20,8 @@ from tests.support.pools import draw_features
 from tests.support.protocol import FEATURE_COUNT, create_alliance, read_site_records
 
 LABEL_COUNT = 2500
-READ_SECONDS = 4.0
-WRITE_SECONDS = 15.0
+READ_SECONDS = 2.0
+WRITE_SECONDS = 3.0
 """Both are for `LABEL_COUNT` records, which stand for a label file of 50,000 rows in etcd."""
 RESCAN_SECONDS = 0.8
 
@@ -94,7 +94,6 @@ async def create_alliance_with_import():
     return alliance
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LEAK-5: labels are read at the tick")
 def test_import_does_not_show_in_reply_times(run):
     assert run(run_training_round(run(create_alliance_with_import()))) < 1.06
 

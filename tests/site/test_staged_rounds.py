@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import defaultdict
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
@@ -11,7 +12,9 @@ from fedlabel.core.mechanisms.draw import DrawQuery
 from fedlabel.core.mechanisms.sums import LabelQuery
 from fedlabel.errors import UnavailableError
 from fedlabel.services.coordinator.scheduler import Scheduler
+from fedlabel.services.site import label_sums
 from fedlabel.services.site.labels.events import format_assignment_id
+from fedlabel.services.site.labels.tombstones import write_tombstones
 from fedlabel.storage.node.resources import CpuMonitor
 from fedlabel.tools.faults.schedules.virtual_time import VirtualTimeLoop
 from tests.support.protocol import (
@@ -22,6 +25,8 @@ from tests.support.protocol import (
     import_units,
     label_queue,
     list_assignments,
+    list_contributions,
+    read_site_records,
 )
 
 TIMING = TimingSettings()
@@ -214,6 +219,38 @@ def test_server_that_must_catch_up_hides_how_long_that_takes(run, query_type):
         assert max(max(row) / min(row) for row in zip(*seconds.values(), strict=True)) < 1.06
 
     run(check_round())
+
+
+@pytest.mark.parametrize("is_erased", [False, True])
+def test_only_changed_labels_are_summed_after_the_tick(run, monkeypatch, is_erased):
+    """An erasure just before the tick removes its label from the staged sum."""
+    late_counts, sum_labels = [], label_sums.sum_labels
+
+    async def run_round(is_staged):
+        alliance = await create_staged_alliance()
+        site, tick = alliance.sites["a"], alliance.next_tick
+        await import_units(site, range(1, 5001))
+
+        def count_labels(public, query, labels, features):
+            late_counts.extend([len(features)] * (alliance.time >= tick))
+            return sum_labels(public, query, labels, features)
+
+        monkeypatch.setattr(label_sums, "sum_labels", count_labels)
+        if not is_staged:
+            monkeypatch.setattr(label_sums.LabelReader, "stage_sum", mock.AsyncMock())
+        round_task = asyncio.create_task(alliance.run_scheduled_round())
+        await asyncio.sleep(0)
+        await alliance.sleep_until(tick - 0.01)
+        await write_tombstones(site.store, [7] * is_erased)
+        await round_task
+        *_, paid = list_contributions(await read_site_records(site), LabelQuery)
+        return paid
+
+    staged = run(run_round(True))
+    assert sum(late_counts) == is_erased * 1023
+    expected = run(run_round(False))
+    assert (7 in staged.units) != is_erased and staged.units.tolist() == expected.units.tolist()
+    assert staged.charges == pytest.approx(expected.charges, rel=0.01)
 
 
 def test_draw_omits_a_unit_that_was_imported_after_the_tails_were_listed(run):

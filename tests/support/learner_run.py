@@ -206,10 +206,10 @@ class LearnerRun:
             np.full(len(rows), FULL_WEIGHT),
         )
         labels = state.ledger.labels.add_labels(new_labels)
-        keys = zip(labels.units.tolist(), labels.labels.tolist(), strict=True)
-        features = {key: self._features_by_unit[key[0]] for key in keys}
-        vector, paid, _ = sum_labels(state.public, query, labels, features)
-        return ExactSum(vector, replace(paid, new_labels=new_labels))
+        features = [self._features_by_unit[unit] for unit in labels.units.tolist()]
+        vector, charges, _ = sum_labels(state.public, query, labels, features)
+        paid = Contribution(labels.units[charges > 0], charges[charges > 0], new_labels)
+        return ExactSum(vector, paid)
 
 
 def _create_plan(state, limits):

@@ -1,10 +1,12 @@
 """Reads the labels of a `LabelQuery`, and passes them to its mechanism."""
 
+import asyncio
 import functools
 import math
+from typing import NamedTuple
 
 import numpy as np
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from fedlabel.core import codec
 from fedlabel.core.accounting import FULL_WEIGHT, charge_to_rho
@@ -15,13 +17,12 @@ from fedlabel.core.state import PublicState
 from fedlabel.learning.interface import LabelBatch
 from fedlabel.learning.settings import get_learner
 from fedlabel.services.site.isolation import Result, sum_isolated_rows
-from fedlabel.services.site.labels.events import EventBody
+from fedlabel.services.site.labels.features import NO_CLASS, LabelFeatures, read_features
 from fedlabel.services.site.labels.guards import DEPARTURE_KEY
 from fedlabel.services.site.labels.log import LogIndex, read_index
 from fedlabel.services.site.labels.training import (
     NewLabels,
     advance_cutoff,
-    read_trained_bodies,
     select_new_labels,
 )
 from fedlabel.services.site.pool_sums import BlockingRunner, ExactSum
@@ -30,48 +31,32 @@ from fedlabel.services.site.state import SiteState
 from fedlabel.storage.store.interface import Store
 from fedlabel.storage.store.log import HEAD_KEY, ReplicatedLog
 
-_Key = tuple[int, int]
-"""A unit and the id of an immutable event."""
-Features = dict[_Key, np.ndarray]
-_NO_FEATURES = np.zeros(0, np.float32)
+_CHUNK_ROW_COUNT = 1024
+"""A label that changes after staging voids the sum of this many."""
 
 
-def _list_keys(labels: LabelAccounts | NewLabels) -> list[_Key]:
-    return list(zip(labels.units.tolist(), labels.event_ids.tolist(), strict=True))
+class LabelSum(NamedTuple):
+    vector: np.ndarray
+    charges: np.ndarray
+    is_failed: np.ndarray
+    """Both have a value for each label. The learner has failed for those with `is_failed`."""
 
 
-async def _read_bodies(store: Store, keys: list[_Key], index: LogIndex) -> dict[_Key, EventBody]:
-    if not keys:
-        return {}
-    units, event_ids = zip(*keys, strict=True)
-    bodies = await read_trained_bodies(
-        store, index, np.array(units, np.uint64), np.array(event_ids)
-    )
-    return {key: bodies[key[0]] for key in keys if key[0] in bodies}
+class _StagedSum(NamedTuple):
+    """The sums over consecutive chunks of `labels`, for the step of one entry."""
 
-
-async def read_features(store: Store, labels: LabelAccounts, cached: Features) -> Features:
-    """Return the features of `labels`. Those of an erased or withdrawn label are empty."""
-    keys = _list_keys(labels)
-    features = {key: cached.get(key, _NO_FEATURES) for key in keys}
-    if missing_keys := [key for key in keys if key not in cached]:
-        bodies = await _read_bodies(store, missing_keys, await read_index(store))
-        features |= {key: body.frame.features for key, body in bodies.items() if body.frame}
-    return features
+    step: tuple[bytes, LabelQuery] | None = None
+    labels: LabelAccounts = LabelAccounts()
+    chunks: tuple[LabelSum, ...] = ()
 
 
 def sum_labels(
-    public: PublicState, query: LabelQuery, labels: LabelAccounts, features: Features
-) -> tuple[np.ndarray, Contribution, np.ndarray]:
-    """Sum over those of `labels` that have `features`. An erased or withdrawn label has none.
-
-    Also return the units for which the learner failed.
-    """
+    public: PublicState, query: LabelQuery, labels: LabelAccounts, features: np.ndarray
+) -> LabelSum:
+    """`features` has a float32 vector for each of `labels`."""
     federation = public.get_federation()
     learner = get_learner(federation)
-    rows = [features.get(key, ()) for key in _list_keys(labels)]
-    labels = labels.select_rows(np.array([len(row) > 0 for row in rows], np.bool_))
-    matrix = np.concatenate([np.zeros(0, np.float32), *filter(len, rows)])
+    matrix = np.concatenate([np.zeros(0, np.float32), *features])
     remaining = np.maximum(0, labels.limits - labels.charges)
     batch = LabelBatch(
         matrix.reshape(-1, federation.feature_count),
@@ -93,8 +78,40 @@ def sum_labels(
             public, functools.partial(sum_rows, weight), subset, remaining[rows], query.length
         )
         vector += total
-    paid = Contribution(labels.units[charges > 0], charges[charges > 0])
-    return vector, paid, labels.units[is_failed]
+    return LabelSum(vector, charges, is_failed)
+
+
+def _stage_sum(
+    public: PublicState, query: LabelQuery, labels: LabelAccounts, features: np.ndarray
+) -> tuple[LabelSum, ...]:
+    chunk_indexes = np.arange(len(features)) // _CHUNK_ROW_COUNT
+    masks = (chunk_indexes == index for index in np.unique(chunk_indexes))
+    return tuple(sum_labels(public, query, labels.select_rows(m), features[m]) for m in masks)
+
+
+def _complete_sum(
+    public: PublicState,
+    query: LabelQuery,
+    labels: LabelAccounts,
+    features: np.ndarray,
+    staged: _StagedSum,
+) -> LabelSum:
+    """Like `sum_labels`, but reuse each staged chunk whose labels are all unchanged."""
+    rows, is_same = labels.find_rows(staged.labels.units)
+    for column, staged_column in zip(astuple(labels), astuple(staged.labels), strict=True):
+        is_same[is_same] = column[rows[is_same]] == staged_column[is_same]
+    parts, is_new = [], np.ones(len(features), np.bool_)
+    for index, chunk in enumerate(staged.chunks):
+        if is_same[span := slice(index * _CHUNK_ROW_COUNT, (index + 1) * _CHUNK_ROW_COUNT)].all():
+            parts.append((rows[span], chunk))
+            is_new[rows[span]] = False
+    rest = sum_labels(public, query, labels.select_rows(is_new), features[is_new])
+    vector, charges = np.zeros_like(rest.vector), np.zeros(len(features), np.int64)
+    is_failed = np.zeros(len(features), np.bool_)
+    for part_rows, part in [*parts, (is_new, rest)]:
+        vector += part.vector
+        charges[part_rows], is_failed[part_rows] = part.charges, part.is_failed
+    return LabelSum(vector, charges, is_failed)
 
 
 class LabelReader:
@@ -109,76 +126,87 @@ class LabelReader:
         self._store = store
         self._log = log
         self._run_blocking = run_blocking
-        self._features: Features = {}
-        """Of the active labels."""
-        self._new_bodies: dict[_Key, EventBody] = {}
-        """Of the unpublished labels."""
+        self._features = self._new_features = LabelFeatures()
+        """Of the labels in the ledger, and of the unpublished ones."""
+        self._reading_lock = asyncio.Lock()
+        self._staged = _StagedSum()
 
     async def compute_sum(self, state: SiteState, query: LabelQuery) -> ExactSum:
         """The first query of a round takes in the labels that no version includes yet.
 
         One for which the learner fails stays unpublished, so the next round tries it again.
         """
-        is_first = not state.public.get_round().has_label_step
-        new_labels = await self._read_new_labels(state) if is_first else None
-        return await self._sum_valid_labels(state, query, new_labels)
-
-    async def _sum_valid_labels(
-        self, state: SiteState, query: LabelQuery, new_labels: LabelAccounts | None
-    ) -> ExactSum:
-        labels = state.ledger.labels.add_labels(new_labels) if new_labels else state.ledger.labels
-        features = await read_features(self._store, labels, self._features)
-        self._features = features
-        vector, paid, failed_units = await self._run_blocking(
-            lambda: sum_labels(state.public, query, labels, features)
-        )
-        if new_labels and (is_failed := np.isin(new_labels.units, failed_units)).any():
-            return await self._sum_valid_labels(state, query, new_labels.select_rows(~is_failed))
-        return ExactSum(vector, Contribution(paid.units, paid.charges, new_labels))
+        public, is_first = state.public, not state.public.get_round().has_label_step
+        cutoff_revision = await self._advance_cutoff(state) if is_first else 0
+        index = await read_index(self._store)
+        new = await self._read_new_labels(state, index, cutoff_revision) if is_first else None
+        staged = self._staged if self._staged.step == (public.head_digest, query) else _StagedSum()
+        while True:
+            labels, features = await self._read_labels(state, index, new)
+            arguments = public, query, labels, features, staged
+            result = await self._run_blocking(functools.partial(_complete_sum, *arguments))
+            if not (
+                new and (is_failed := np.isin(new.units, labels.units[result.is_failed])).any()
+            ):
+                break
+            new = new.select_rows(~is_failed)
+        is_paid = result.charges > 0
+        paid = Contribution(labels.units[is_paid], result.charges[is_paid], new)
+        return ExactSum(result.vector, paid)
 
     async def stage_sum(self, state: SiteState, query: LabelQuery) -> None:
-        await self.load_features(state)
+        """Sum the labels that `compute_sum` would read now, without any write."""
+        public, index = state.public, await read_index(self._store)
+        is_first = not public.get_round().has_label_step
+        new = await self._read_new_labels(state, index, math.inf) if is_first else None
+        labels, features = await self._read_labels(state, index, new)
+        chunks = await self._run_blocking(lambda: _stage_sum(public, query, labels, features))
+        self._staged = _StagedSum((public.head_digest, query), labels, chunks)
 
     async def load_features(self, state: SiteState) -> None:
         """Fill the caches without any write, so that a label step reads only later answers."""
         index = await read_index(self._store)
-        await self._load_new_bodies(index, select_new_labels(index))
-        self._features = await read_features(self._store, state.ledger.labels, self._features)
+        await self._read_labels(state, index, None)
+        await self._read_new_features(index, select_new_labels(index))
 
-    async def _load_new_bodies(self, index: LogIndex, new: NewLabels) -> dict[_Key, EventBody]:
-        if erased_units := set(index.table.list_units("erased").tolist()):
-            cached = self._features.items()
-            self._features = {key: values for key, values in cached if key[0] not in erased_units}
-        keys = _list_keys(new)
-        bodies = {key: self._new_bodies[key] for key in keys if key in self._new_bodies}
-        bodies |= await _read_bodies(self._store, [key for key in keys if key not in bodies], index)
-        self._new_bodies = bodies
-        return bodies
+    async def _read_labels(
+        self, state: SiteState, index: LogIndex, new: LabelAccounts | None
+    ) -> tuple[LabelAccounts, np.ndarray]:
+        """Return the ledger's labels with `new`, and their features. Erased ones are omitted."""
+        labels = state.ledger.labels.add_labels(new) if new else state.ledger.labels
+        async with self._reading_lock:
+            caches = self._features, self._new_features
+            found = self._features = await read_features(self._store, index, labels, *caches)
+        has_features = found.class_ids != NO_CLASS
+        return labels.select_rows(has_features), found.rows[has_features]
 
-    async def _read_new_labels(self, state: SiteState) -> LabelAccounts:
-        public, import_revision = state.public, state.import_revision or math.inf
+    async def _read_new_features(self, index: LogIndex, new: NewLabels) -> LabelFeatures:
+        async with self._reading_lock:
+            self._new_features = await read_features(self._store, index, new, self._new_features)
+            return self._new_features
+
+    async def _advance_cutoff(self, state: SiteState) -> int:
+        public = state.public
         position = codec.encode(public.next_index)
-        if self._site_name in public.leaving_sites:
-            # No later round would train on a label, so the site acknowledges none from here on.
-            # The site may have resumed since a stale `state`, whose append fails as well.
-            if self._log.state.public.next_index == public.next_index:
-                await self._store.commit({HEAD_KEY: self._log.revision}, {DEPARTURE_KEY: position})
-            import_revision = math.inf
-        cutoff_revision = await advance_cutoff(self._store, position)
-        index = await read_index(self._store)
+        # No later round would train on a leaving site's label, so it acknowledges none from here.
+        # The site may have resumed since a stale `state`, whose append fails as well.
+        is_current = self._log.state.public.next_index == public.next_index
+        if self._site_name in public.leaving_sites and is_current:
+            await self._store.commit({HEAD_KEY: self._log.revision}, {DEPARTURE_KEY: position})
+        return await advance_cutoff(self._store, position)
+
+    async def _read_new_labels(
+        self, state: SiteState, index: LogIndex, cutoff_revision: float
+    ) -> LabelAccounts:
+        public, class_count = state.public, len(state.public.get_federation().classes)
+        is_limited = state.import_revision and self._site_name not in public.leaving_sites
+        import_revision = state.import_revision if is_limited else math.inf
         new = select_new_labels(index, cutoff_revision, import_revision)
-        bodies, class_count = (
-            await self._load_new_bodies(index, new),
-            len(public.get_federation().classes),
-        )
-        self._features = self._features | {
-            key: body.frame.features for key, body in bodies.items() if body.frame
-        }
-        class_ids = [bodies[key].class_id if key in bodies else None for key in _list_keys(new)]
-        indexes = {key: index.classes.get_index(key) for key in set(class_ids)} | {
-            None: class_count
-        }
-        classes = np.array([indexes[class_id] for class_id in class_ids], np.int64)
+        found = await self._read_new_features(index, new)
+        class_ids, positions = np.unique(found.class_ids, return_inverse=True)
+        classes = np.array(list(map(index.classes.get_index, class_ids.tolist())), np.int64)
+        classes = classes[positions]
         labels = state.ledger.create_labels(public, new.units, classes, new.is_unused, new.weights)
         # A class that was installed during this round is in force from the next one.
-        return replace(labels, event_ids=new.event_ids).select_rows(classes < class_count)
+        is_valid = (classes != NO_CLASS) & (classes < class_count)
+        return replace(labels, event_ids=new.event_ids).select_rows(is_valid)

@@ -1,5 +1,6 @@
 """Values of any size: immutable chunks behind one small reference."""
 
+import asyncio
 import hashlib
 
 import msgspec
@@ -8,6 +9,7 @@ from fedlabel.errors import UnavailableError
 from fedlabel.storage.store.interface import Store, iterate_items
 
 CHUNK_BYTES = 512 * 1024
+_CONCURRENT_WRITE_COUNT = 4
 
 
 class Blob(msgspec.Struct, frozen=True, array_like=True):
@@ -25,10 +27,13 @@ async def write_blob(
     if len(data) <= max_inline_bytes:
         return Blob(inline=data)
     chunk_prefix = f"{prefix}{hashlib.sha256(data).hexdigest()}/"
-    for offset in range(0, len(data), CHUNK_BYTES):
-        await store.commit(
-            {}, {f"{chunk_prefix}{offset:012d}": data[offset : offset + CHUNK_BYTES]}
+    offsets = range(0, len(data), CHUNK_BYTES)
+    for start in range(0, len(offsets), _CONCURRENT_WRITE_COUNT):
+        chunks = (
+            {f"{chunk_prefix}{offset:012d}": data[offset : offset + CHUNK_BYTES]}
+            for offset in offsets[start : start + _CONCURRENT_WRITE_COUNT]
         )
+        await asyncio.gather(*(store.commit({}, chunk) for chunk in chunks))
     return Blob(chunk_prefix=chunk_prefix, byte_count=len(data))
 
 

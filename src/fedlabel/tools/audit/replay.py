@@ -18,7 +18,9 @@ from fedlabel.core.mechanisms.sums import (
 )
 from fedlabel.core.noise import compute_share_std
 from fedlabel.learning.settings import get_learner
-from fedlabel.services.site.label_sums import Features, read_features, sum_labels
+from fedlabel.services.site.label_sums import sum_labels
+from fedlabel.services.site.labels.features import NO_CLASS, LabelFeatures, read_features
+from fedlabel.services.site.labels.log import read_index
 from fedlabel.services.site.records import EntryRecord, SiteRecord
 from fedlabel.services.site.state import SiteState, apply_record, iterate_queries, prepare_action
 from fedlabel.storage.store.interface import Store
@@ -53,7 +55,7 @@ class LogAuditor:
         """The entries whose records a restore has discarded."""
         self._draws = DrawReplay(state, lambda state: self._find_member(state).name)
         self._masking_keys = {key.public_key: key for key in masking_keys}
-        self._features: Features = {}
+        self._features = LabelFeatures()
         self._violations: list[str] = []
         self._noise_count, self._noise_square_sum = 0, 0.0
 
@@ -63,7 +65,8 @@ class LogAuditor:
             for _, paid in record.list_paid_queries() if isinstance(record, EntryRecord) else ():
                 if paid.new_labels:
                     labels = self.state.ledger.labels.add_labels(paid.new_labels)
-                    self._features = await read_features(store, labels, self._features)
+                    index = await read_index(store)
+                    self._features = await read_features(store, index, labels, self._features)
             self.check_record(record)
 
     def check_record(self, record: SiteRecord) -> None:
@@ -130,18 +133,21 @@ class LogAuditor:
             return bool(counts.min() >= 0 and not remainders.any())
         if not isinstance(query, TailQuery | LabelQuery):
             return True
-        units = set(paid.units.tolist())
-        features = {key: row for key, row in self._features.items() if key[0] in units and len(row)}
+        known = self._features
+        is_read = np.isin(known.units, paid.units) & (known.class_ids != NO_CLASS)
         has_learner = learner_version == get_learner(state.public.get_federation()).version
-        if isinstance(query, TailQuery) or len(features) < len(units) or not has_learner:
+        if isinstance(query, TailQuery) or is_read.sum() < len(paid.units) or not has_learner:
             # Without the features and the learner, only the triangle inequality can be checked.
             return bool(np.linalg.norm(vector) <= (1 + 1e-9) * np.sqrt(paid.charges).sum())
         labels = state.ledger.labels
         labels = labels.add_labels(paid.new_labels) if paid.new_labels else labels
-        expected_vector, expected, _ = sum_labels(state.public, query, labels, features)
+        labels = labels.select_rows(np.isin(labels.units, paid.units))
+        if len(labels.units) < len(paid.units):
+            return False
+        expected = sum_labels(state.public, query, labels, known.rows[is_read])
         max_error = _RECOMPUTATION_TOLERANCE * math.sqrt(expected.charges.sum(dtype=float))
         return bool(
-            np.linalg.norm(vector - expected_vector) <= max_error
-            and np.array_equal(expected.units, paid.units)
+            np.linalg.norm(vector - expected.vector) <= max_error
+            and expected.charges.all()
             and np.all(np.abs(np.sqrt(paid.charges) - np.sqrt(expected.charges)) <= max_error)
         )
