@@ -243,11 +243,11 @@ def test_only_changed_labels_are_summed_after_the_tick(run, monkeypatch, is_eras
         await alliance.sleep_until(tick - 0.01)
         await write_tombstones(site.store, [7] * is_erased)
         await round_task
-        *_, paid = list_contributions(await read_site_records(site), LabelQuery)
-        return paid
+        contributions = list_contributions(await read_site_records(site), LabelQuery)
+        return [paid for paid in contributions if paid.new_labels][-1]
 
     staged = run(run_round(True))
-    assert sum(late_counts) == is_erased * 1023
+    assert sorted(late_counts[:3]) == [0, 0, is_erased * 1023]  # An import adds further steps.
     expected = run(run_round(False))
     assert (7 in staged.units) != is_erased and staged.units.tolist() == expected.units.tolist()
     assert staged.charges == pytest.approx(expected.charges, rel=0.01)
