@@ -143,6 +143,7 @@ def test_overrunning_site_does_not_lengthen_later_rounds(run):
 
 def test_standby_repeats_no_held_request_and_replaces_a_dead_coordinator(run):
     alliance, standby_times = create_held_alliance(), []
+    alliance.federation = replace(alliance.federation, timing=TimingSettings(step_reply_seconds=4))
 
     async def call_as_standby(site_name, request):
         standby_times.append(asyncio.get_running_loop().time())

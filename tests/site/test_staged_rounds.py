@@ -7,7 +7,7 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from fedlabel.core.federation import TimingSettings
+from fedlabel.core.federation import Shift, TimingSettings
 from fedlabel.core.mechanisms.draw import DrawQuery
 from fedlabel.core.mechanisms.sums import LabelQuery
 from fedlabel.errors import UnavailableError
@@ -19,8 +19,10 @@ from fedlabel.storage.node.resources import CpuMonitor
 from fedlabel.tools.faults.schedules.virtual_time import VirtualTimeLoop
 from tests.support.protocol import (
     MIDNIGHT,
+    SITE_NAMES,
     InterceptedAlliance,
     create_alliance,
+    create_member,
     has_query,
     import_units,
     label_queue,
@@ -70,9 +72,9 @@ def run(monkeypatch):
 
 async def create_staged_alliance():
     """Return an alliance whose next round trains and draws, with all slots taken."""
-    alliance = create_alliance(frame_count=3000, daily_label_budget=2000)
-    members = [replace(member, hourly_label_capacity=200) for member in alliance.federation.members]
-    alliance.federation = replace(alliance.federation, timing=TIMING, members=tuple(members))
+    team = {"shifts": (Shift(0, 24, 2),), "hourly_label_capacity": 400}
+    alliance = create_alliance(tuple(create_member(name, **team) for name in SITE_NAMES), 3000)
+    alliance.federation = replace(alliance.federation, timing=TIMING)
     await alliance.run_round()
     for _ in range(2):
         await alliance.finish_queues()
