@@ -1,6 +1,7 @@
 """The public settings that all members review and pin."""
 
 import datetime
+import functools
 import math
 import re
 from typing import Literal, get_args
@@ -198,7 +199,7 @@ class CoordinatorSettings(_Settings, frozen=True):
     ca_certificate: str = ""
 
 
-class Federation(_Settings, frozen=True):
+class Federation(_Settings, frozen=True, dict=True):
     """The content of the federation file. Class 0 is the normal class."""
 
     classes: tuple[str, ...]
@@ -229,6 +230,10 @@ class Federation(_Settings, frozen=True):
     format_version: Literal[3] = 3
 
     def __hash__(self) -> int:
+        return self._hash
+
+    @functools.cached_property
+    def _hash(self) -> int:
         return hash((self.classes, self.members))
 
     def __post_init__(self) -> None:
@@ -255,13 +260,13 @@ class Federation(_Settings, frozen=True):
         _check_unique("site names", list(self.site_names))
         _check_unique("masking keys", [member.masking_key for member in self.members])
 
-    @property
+    @functools.cached_property
     def site_names(self) -> tuple[str, ...]:
         return tuple(member.name for member in self.members)
 
-    @property
-    def staffed_members(self) -> list[Member]:
-        return [member for member in self.members if member.has_experts]
+    @functools.cached_property
+    def staffed_members(self) -> tuple[Member, ...]:
+        return tuple(member for member in self.members if member.has_experts)
 
     @property
     def honest_site_count(self) -> int:

@@ -7,7 +7,14 @@ import zoneinfo
 
 import numpy as np
 
-from fedlabel.core.federation import EPOCH_DATE, SECONDS_PER_DAY, WEEKDAYS, Member, TimingSettings
+from fedlabel.core.federation import (
+    EPOCH_DATE,
+    MAX_SITE_COUNT,
+    SECONDS_PER_DAY,
+    WEEKDAYS,
+    Member,
+    TimingSettings,
+)
 from fedlabel.core.mechanisms.draw import Padding
 from fedlabel.errors import InvalidInputError
 
@@ -23,7 +30,7 @@ _SLACK_ROUND_SHARES: dict[Padding, float] = {"fillers": 1 / 3, "blanks": 1 / 10,
 """A batch with blanks must close within one round, and each blank lets an expert catch up."""
 
 
-@functools.lru_cache(maxsize=64)
+@functools.lru_cache(maxsize=2 * MAX_SITE_COUNT)
 def _load_time_zone(name: str) -> zoneinfo.ZoneInfo:
     """Prefer the pinned `tzdata` package to the host's database, so that all plans are equal."""
     package = importlib.resources.files("tzdata")
@@ -71,7 +78,7 @@ def get_daily_capacity(member: Member) -> int:
     return member.daily_label_capacity or DEFAULT_LABELS_PER_EXPERT * member.expert_count
 
 
-@functools.lru_cache(maxsize=64)
+@functools.lru_cache(maxsize=2 * MAX_SITE_COUNT)
 def compute_staffed_seconds(member: Member) -> int:
     """Return the time in which any expert is at work, on the busiest weekday."""
     is_staffed = np.zeros((len(WEEKDAYS), SECONDS_PER_DAY // 60), np.bool_)
@@ -91,7 +98,7 @@ def count_on_duty_experts(member: Member) -> float:
     return _compute_expert_hours(member) / hours if member.shifts else member.expert_count
 
 
-@functools.lru_cache(maxsize=256)
+@functools.lru_cache(maxsize=4 * MAX_SITE_COUNT)
 def get_frame_seconds(member: Member, timing: TimingSettings) -> float:
     """Return the time between an expert's claims. The default allows the declared daily total."""
     if member.frame_seconds:
@@ -149,7 +156,7 @@ def _compute_expert_hours(member: Member) -> float:
     )
 
 
-@functools.lru_cache(maxsize=2048)
+@functools.lru_cache(maxsize=64 * MAX_SITE_COUNT)
 def _list_periods(member: Member, day: int) -> list[tuple[float, float, float]]:
     """Return the start, the duration and the share of a working day of each shift of a date."""
     date, zone = EPOCH_DATE + datetime.timedelta(day), get_time_zone(member)
