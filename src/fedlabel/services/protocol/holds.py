@@ -11,7 +11,7 @@ from fedlabel.core.entries import Query, Step, list_queries
 from fedlabel.core.federation import TimingSettings
 from fedlabel.core.mechanisms.draw import DrawQuery
 from fedlabel.core.mechanisms.sums import CohortQuery, LabelQuery, SampleQuery, TailQuery
-from fedlabel.core.messages import Request, StepRequest
+from fedlabel.core.messages import Request, StepRequest, VerifyRequest
 from fedlabel.core.state import PublicState
 
 MAX_BACKOFF_FACTOR = 8
@@ -43,6 +43,10 @@ _SLOT_SECONDS = 0.0005
 """For each slot of the largest site that a request draws or queues, or whose label it reads."""
 _VALUE_SECONDS = 2e-6
 """For each value of the opened sum and of the reply."""
+_MEMBER_SECONDS = 0.0004
+"""For each member's signature and pairwise key."""
+_VERIFIED_VALUE_SECONDS = 2e-8
+"""For each value that a verifier hashes and adds."""
 _READ_FEATURE_COUNT = 192
 """Above it, the times for labels and for the pool grow in proportion."""
 _MAX_UNPLANNED_WIDTH_FACTOR = 3
@@ -128,8 +132,11 @@ def compute_hold(
     draw = state.round.draw or state.pending_query if state.round else None
     slots = draws[0] if draws else draw if isinstance(draw, DrawQuery) else state.batch
     lengths = [len(entry.total) for entry in entries] + [query.get_length() for query in queries]
+    vectors = request.vectors.values() if isinstance(request, VerifyRequest) else ()
     computing_seconds = (
         _COMPUTING_SECONDS
+        + _MEMBER_SECONDS * (len(federation.members) if federation else 0)
+        + _VERIFIED_VALUE_SECONDS * sum(map(len, vectors))
         + _CATCH_UP_SECONDS * (not history.is_current)
         + sum(_compute_scan_seconds(state, query, width_factor) for query in scans)
         + unplanned_factor * _RESCAN_SECONDS * bool(scans)
