@@ -206,7 +206,7 @@ class LearnerRun:
             np.full(len(rows), FULL_WEIGHT),
         )
         labels = state.ledger.labels.add_labels(new_labels)
-        keys = zip(labels.units.tolist(), labels.labels.tolist(), strict=True)
+        keys = zip(labels.units.tolist(), labels.event_ids.tolist(), strict=True)
         features = {key: self._features_by_unit[key[0]] for key in keys}
         vector, paid, _ = sum_labels(state.public, query, labels, features)
         return ExactSum(vector, replace(paid, new_labels=new_labels))
