@@ -67,3 +67,6 @@ most about 1,500 frames. The length of a frame's projection on those axes separa
 0.99 and 0.98, for samples of 200 and 2,000 Gaussian frames of 384 features, and of 0.70 for 402 frames of 32 (one seed each).
 A warning would not reach scripts that already pass exports on, so the summary now needs `--with-pool-summary`. The cost is that a
 default file cannot report a new camera, which `predict` says in a warning.
+
+Every expert's token could still download it, and an erasure left it unchanged (LEAK-37). It now needs an operator. An erasure deletes it
+before the store's history is purged, and the site measures it again on the uploads up to the approval, so that a later camera does not become familiar.

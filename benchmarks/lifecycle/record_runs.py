@@ -1,4 +1,4 @@
-"""Records the versions, labels and site reports of scenarios, for the other scripts here.
+"""Records the versions and labels of scenarios, for the other scripts here.
 
 Usage: python -m benchmarks.lifecycle.record_runs OUTPUT_DIRECTORY SCENARIO...
 
@@ -14,7 +14,6 @@ import numpy as np
 import pyarrow.parquet as pq
 
 from benchmarks.lifecycle.runs import ROUNDS_PER_DAY, convert_features, open_run
-from fedlabel.services.site.evaluation.quality import QualityMonitor
 from fedlabel.storage.pool.hashing import hash_unit
 from fedlabel.storage.pool.interface import Frame
 
@@ -48,22 +47,15 @@ def record_run(run, scenario):
     *sites, importing_site = run.sites
     record = {"scenario": scenario}
 
-    def get_reports():
-        return [
-            run.wait_for(QualityMonitor(site.store, site.pool).refresh_report()) for site in sites
-        ]
-
     def import_swapped_labels(round_index):
         if round_index == SWAP_ROUND:
             record["last_good_version"] = run.get_latest_version()
-            record["early_reports"] = get_reports()
             run.wait_for(importing_site.queue.import_labels(list_swapped_rows(scenario)))
 
     run.simulation.run_rounds(run.engine, import_swapped_labels)
     labels = [run.wait_for(site.queue.list_labels(limit=10**6))[0] for site in sites]
     items, latest = [item for page in labels for item in page], run.get_latest_version()
     return record | {
-        "reports": get_reports(),
         "classifiers": {version: run.get_classifier(version) for version in range(1, latest + 1)},
         "features": np.stack([item.frame.features for item in items]),
         "labels": np.array([item.label for item in items]),

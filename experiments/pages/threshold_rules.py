@@ -18,7 +18,7 @@ from sklearn.linear_model import LogisticRegression
 
 from benchmarks.quality.dataset import Dataset, read_features
 from experiments.pages.recorded_runs import read_last_classifier, read_sites
-from fedlabel.learning.model import decisions
+from fedlabel.learning.model import decisions, thresholds
 from fedlabel.learning.model.defect_search import compute_defect_scores
 
 
@@ -38,7 +38,7 @@ def compute_f1_share(is_defect, scores, threshold):
 def fit_curve_threshold(is_defect, scores, share):
     probabilities = np.stack([expit(-scores), expit(scores)], axis=1)
     with mock.patch.object(decisions, "_BREAK_EVEN_SHARE", share):
-        return logit(decisions.estimate_threshold(probabilities, is_defect))
+        return logit(thresholds.estimate_threshold(probabilities, is_defect))
 
 
 def list_thresholds(is_defect, scores, pool_scores):

@@ -269,8 +269,15 @@ class Client:
         return _parse_object(self._transport.send("POST", path, body, 90, may_overwrite=False))
 
     def get_quality(self) -> JsonObject:
-        """Return the site's own quality figures for each version, and its feature drift."""
-        return self._call("GET", "/v1/quality", wait_seconds=60)
+        """Return the site's current estimates, its figures on the test file, and its drift."""
+        return self._call("GET", "/v1/quality", wait_seconds=120)
+
+    def estimate_quality(
+        self, version: int | None = None, *, threshold: float | None = None
+    ) -> JsonObject:
+        """Return the recall and false alarms of `version` (default: latest) on the site's pool."""
+        query = {"version": version or 0} | ({} if threshold is None else {"threshold": threshold})
+        return self._call("GET", f"/v1/quality/estimate?{urlencode(query)}", wait_seconds=120)
 
     def set_test_file(self, source: Source) -> JsonObject:
         """Replace the labeled file on which the site scores versions, and return the figures."""

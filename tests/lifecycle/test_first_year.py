@@ -169,8 +169,9 @@ def correct_labels(operators):
 def show_quality(operators):
     operators.write_table("test.csv", create_labeled_table(2000, seed=2))
     operators.run_next("quality set-test-file")
-    *earlier, newest = operators.run_next("quality show")["versions"]
-    assert any(item["average_precision"] for item in earlier)
+    report = operators.run_next("quality show")
+    newest = report["versions"][-1]
+    assert report["estimates"][0]["shared"]["alarms_per_1000"] > 0
     assert newest["local_test_average_precision"] > 0.9
     path = operators.directory / "scored.onnx"
     path.write_bytes(operators.north.download_model(newest["version"]))

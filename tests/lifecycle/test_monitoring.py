@@ -21,7 +21,6 @@ from fedlabel.services.site.evaluation.held_out import (
     write_held_out,
 )
 from fedlabel.services.site.evaluation.version_scores import VersionScorer
-from fedlabel.services.site.labels.events import Assignment
 from fedlabel.services.worker.client import defect_search
 from fedlabel.storage.pool.defect_ranking import rank_shard_frames
 from fedlabel.storage.pool.interface import Frame, PoolView
@@ -101,24 +100,14 @@ async def test_drift_of_small_uploads_is_not_diluted_by_a_large_one(shifted_file
     assert drift.distance > MAX_DISTANCE
 
 
-def test_versions_are_scored_on_unseen_labels_and_a_drop_is_reported():
+def test_a_drop_on_the_test_file_is_reported():
     good, swapped = create_classifier(0), create_classifier(0, classes=(2, 1))
     features = draw_features(300, 1)
-    labels = predict_probabilities(good, features).argmax(axis=1).tolist()
-    labeled = [
-        Assignment(
-            "",
-            Frame(row, "", features[row]),
-            "labeled",
-            label=label,
-            first_model_version=3 + row % 2,
-        )
-        for row, label in enumerate(labels)
-    ]
-    scorer = VersionScorer(labeled, HeldOutSet())
+    labels = predict_probabilities(good, features).argmax(axis=1)
+    held_out = HeldOutSet(np.arange(300, dtype=np.uint64), features, labels)
+    scorer = VersionScorer([], held_out, FEATURE_COUNT)
     for classifiers, has_drop in [({2: good, 3: swapped}, True), ({2: swapped, 3: good}, False)]:
         scores = [scorer.score_version(*item) for item in classifiers.items()]
-        assert [score.label_count for score in scores] == [300, 150]
         assert bool(scorer.describe_drop(scores, classifiers)) == has_drop
 
 

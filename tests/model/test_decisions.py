@@ -18,6 +18,7 @@ from fedlabel.learning.model.metrics import compute_class_average_precision
 from fedlabel.learning.model.monitoring import fit_local_model
 from fedlabel.learning.model.onnx_export import export_onnx
 from fedlabel.learning.model.site_model import fit_site_model
+from fedlabel.learning.model.thresholds import estimate_threshold
 from fedlabel.services.site.evaluation import local_fits
 
 FEATURE_COUNT = 8
@@ -38,7 +39,7 @@ def test_the_default_threshold_from_picked_labels_has_nearly_the_best_f1(
     probabilities = create_probabilities(slope * scores + offset)
     picks = np.append(generator.choice(np.argsort(-scores)[:1000], 200), range(200))
     labels = truth[picks] ^ (generator.random(len(picks)) < 0.03)
-    threshold = decisions.estimate_threshold(probabilities[picks], labels)
+    threshold = estimate_threshold(probabilities[picks], labels)
     precision, recall, _ = precision_recall_curve(truth, scores)
     best = np.max(2 * precision * recall / (precision + recall))
     assert f1_score(truth, decisions.predict_classes(probabilities, threshold)) > 0.9 * best
@@ -59,7 +60,7 @@ def test_a_printed_threshold_reaches_its_recall_on_the_same_defects(log_odds, re
     scores = decisions.compute_defect_probabilities(probabilities)
     threshold = float(str(decisions.find_recall_threshold(scores, recall)))
     assert decisions.predict_classes(probabilities, threshold).mean() >= recall
-    assert 0 <= decisions.estimate_threshold(probabilities, np.arange(len(scores)) % 2) < 1
+    assert 0 <= estimate_threshold(probabilities, np.arange(len(scores)) % 2) < 1
 
 
 def draw_frames(row_count, seed):
@@ -139,12 +140,14 @@ def test_import_of_a_missed_class_does_not_turn_normal_frames_into_alarms(normal
     rows = [*np.flatnonzero(labels == 3)[:40], *np.flatnonzero(labels == 0)[:normal_count]]
     items = [
         SimpleNamespace(
-            expert=None, label=labels[row], frame=SimpleNamespace(features=features[row])
+            expert=None,
+            label=labels[row],
+            frame=SimpleNamespace(features=features[row], chance=None),
         )
         for row in rows
     ]
     for model in shared, fit_site_model(shared, features[rows], labels[rows], features[-3000:]):
-        threshold = local_fits._estimate_threshold(model, items)
+        threshold = local_fits.fit_thresholds(model, items).expand(model.class_count)
         predictions = decisions.predict_classes(predict_probabilities(model, features), threshold)
         assert np.mean(predictions[labels == 0] > 0) < 0.02
     assert np.mean(predictions[labels == 3] == 3) > 0.8
@@ -196,7 +199,7 @@ def test_site_model_learns_a_distant_class_whose_labels_do_not_cluster(
         model = fit_site_model(
             shared, features, labels, draw_rows(3000 - defect_count, defect_count)[0]
         )
-        threshold = decisions.estimate_threshold(predict_probabilities(model, features), labels)
+        threshold = estimate_threshold(predict_probabilities(model, features), labels)
         probabilities = predict_probabilities(model, draw_rows(0, 500)[0])
         recalls.append(np.mean(decisions.predict_classes(probabilities, threshold) == 3))
     assert min(recalls) > min_recall

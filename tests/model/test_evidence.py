@@ -7,6 +7,7 @@ from fedlabel.learning.model import decisions
 from fedlabel.learning.model.classifier import Classifier, predict_probabilities
 from fedlabel.learning.model.embedding import Embedding
 from fedlabel.learning.model.novelty import MIN_SAMPLE_COUNT, fit_pool_profile
+from fedlabel.learning.model.thresholds import estimate_threshold
 from fedlabel.services.site.evaluation import local_fits
 from fedlabel.services.site.evaluation.held_out import HeldOutSet
 from fedlabel.services.site.evaluation.version_scores import VersionScorer
@@ -41,13 +42,18 @@ def create_assignments(features, labels):
     ]
 
 
+def create_test_file_scorer(features, labels):
+    units = np.arange(len(labels), dtype=np.uint64)
+    return VersionScorer([], HeldOutSet(units, features, labels), FEATURE_COUNT)
+
+
 @pytest.fixture
 def review_classifier(monkeypatch):
     async def review(classifier, features, labels, threshold=None):
         async def list_labels(*_):
             return create_assignments(features, labels)
 
-        monkeypatch.setattr(local_fits, "list_recent_labels", list_labels)
+        monkeypatch.setattr(local_fits, "read_labels", list_labels)
         return await local_fits.review_classifier(MemoryStore(), 2, classifier, CLASSES, threshold)
 
     return review
@@ -63,7 +69,7 @@ def compute_alarm_rates(classifier, threshold):
 async def test_weak_model_with_two_defect_labels_finds_defects_and_warns(review_classifier, seed):
     classifier = create_classifier([6, 6], [-7, -7])
     review = await review_classifier(classifier, *draw_rows([40, 1, 1], seed))
-    false_rate, *recalls = compute_alarm_rates(classifier, review.threshold)
+    false_rate, *recalls = compute_alarm_rates(classifier, review.thresholds.expand(3))
     assert min(recalls) > 0.5 and false_rate < 0.05
     assert "too little evidence" in review.warnings[0] and "2 defects" in review.warnings[0]
 
@@ -76,13 +82,30 @@ async def test_false_alarms_of_a_new_camera_hide_no_other_class(review_classifie
     )
     features[:400, 1] += 7
     probabilities = predict_probabilities(classifier, features)
-    assert (
-        compute_alarm_rates(classifier, decisions.estimate_threshold(probabilities, labels))[2]
-        < 0.1
-    )
+    assert compute_alarm_rates(classifier, estimate_threshold(probabilities, labels))[2] < 0.1
     review = await review_classifier(classifier, features, labels)
-    assert compute_alarm_rates(classifier, review.threshold)[2] > 0.9
+    assert compute_alarm_rates(classifier, review.thresholds.expand(3))[2] > 0.9
     assert "are false" in review.warnings[-1]
+
+
+async def test_a_new_camera_raises_only_the_threshold_of_the_class_that_it_mimics(
+    review_classifier,
+):
+    classifier, (features, labels) = (
+        create_classifier([50, 25], [-5, -8], 0),
+        draw_rows([500, 30, 30], shift=7),
+    )
+    features[:300, 1] += 3
+    thresholds = (await review_classifier(classifier, features, labels)).thresholds
+    assert thresholds.name_exceptions(CLASSES)["hot_spot"] > 0.99
+    features, labels = draw_rows([2000, 200, 200], seed=9, shift=7)
+    features[:2000, 1] += 3
+    probabilities = predict_probabilities(classifier, features)
+    single, separate = (
+        np.bincount(labels, decisions.predict_classes(probabilities, limits) > 0) / [2000, 200, 200]
+        for limits in (thresholds.common, thresholds.expand(3))
+    )
+    assert single[0] > 0.5 and separate[0] < 0.05 and min(separate[1:]) > 0.9
 
 
 async def test_only_a_bad_threshold_gets_a_warning_with_enough_labels(review_classifier):
@@ -90,9 +113,11 @@ async def test_only_a_bad_threshold_gets_a_warning_with_enough_labels(review_cla
     assert (await review_classifier(classifier, *rows)).warnings == ()
     (warning,) = (await review_classifier(classifier, *rows, threshold=0.999)).warnings
     assert "of 20 frames of 'cold_cell'" in warning and "hot_spot" not in warning
-    scorer = VersionScorer(create_assignments(*rows), HeldOutSet())
-    assert "'cold_cell'" in scorer.describe_threshold(classifier, 0.999, CLASSES)
-    assert scorer.describe_threshold(classifier, 0.2, CLASSES) is None
+    scorer = VersionScorer(create_assignments(*rows), HeldOutSet(), FEATURE_COUNT)
+    assert "'cold_cell'" in scorer.describe_threshold(
+        classifier, decisions.Thresholds(0.999), CLASSES
+    )
+    assert scorer.describe_threshold(classifier, decisions.Thresholds(0.2), CLASSES) is None
 
 
 @pytest.mark.parametrize(
@@ -103,11 +128,11 @@ async def test_only_a_bad_threshold_gets_a_warning_with_enough_labels(review_cla
         ([80, 30, 1], True, "fewer than 5 frames of 'cold_cell'"),
     ],
 )
-def test_a_figure_needs_enough_labels_and_a_trained_version(counts, has_figure, expected_note):
-    scorer = VersionScorer(create_assignments(*draw_rows(counts)), HeldOutSet())
+def test_a_figure_needs_enough_rows_in_the_test_file(counts, has_figure, expected_note):
+    scorer = create_test_file_scorer(*draw_rows(counts))
     first, second = (scorer.score_version(v, create_classifier([9, 9], [-5, -5])) for v in (1, 2))
-    assert (first.is_trained, first.average_precision) == (False, None)
-    assert (second.average_precision is not None) == has_figure
+    assert (first.is_trained, second.is_trained) == (False, True)
+    assert (second.test_average_precision is not None) == has_figure
     assert expected_note in next(scorer.list_notes(CLASSES))
 
 
@@ -118,9 +143,9 @@ def test_equally_good_versions_rarely_cause_a_drop_warning():
     }
     drop_count = warning_count = 0
     for seed in range(40):
-        scorer = VersionScorer(create_assignments(*draw_rows([80, 6, 6], seed, 2.5)), HeldOutSet())
+        scorer = create_test_file_scorer(*draw_rows([80, 6, 6], seed, 2.5))
         scores = [scorer.score_version(*item) for item in classifiers.items()]
-        drop_count += scores[0].average_precision - scores[1].average_precision > 0.08
+        drop_count += scores[0].test_average_precision - scores[1].test_average_precision > 0.08
         warning_count += bool(scorer.describe_drop(scores, classifiers))
     assert drop_count >= 8 and warning_count <= 2
 

@@ -51,6 +51,7 @@ SITE_ACCESS = COMMON_ACCESS | {
     "GET /v1/predictions/model": OPERATOR | EXPERT,
     "GET /v1/site-model/onnx": OPERATOR,
     "GET /v1/quality": READERS,
+    "GET /v1/quality/estimate": OPERATOR,
     "PUT /v1/quality/test-file": OPERATOR,
     "DELETE /v1/quality/test-file": OPERATOR,
     "POST /v1/erasures": OPERATOR,

@@ -10,6 +10,7 @@ import numpy as np
 import pytest
 
 from fedlabel.learning.model.classifier import Classifier, predict_probabilities
+from fedlabel.learning.model.decisions import Thresholds
 from fedlabel.learning.model.embedding import Embedding
 from fedlabel.learning.model.encoder import create_encoder
 from fedlabel.services.site.api import defects
@@ -56,7 +57,7 @@ async def test_a_timeout_shows_in_the_coverage_and_the_count(site, monkeypatch, 
     services.participant.log.refresh.return_value = mock.Mock()
     services.models.get_classifier.return_value = classifier
     services.list_model_classes.return_value = CLASSES
-    review = ModelReview(0.5, True, ())
+    review = ModelReview(Thresholds(0.5), True, ())
     monkeypatch.setattr(defects, "get_version_review", mock.AsyncMock(return_value=review))
     monkeypatch.setattr(defects, "get_learner", lambda _: learner)
     monkeypatch.setattr(defect_search, "SHORTLIST_VALUE_COUNT", 2000)

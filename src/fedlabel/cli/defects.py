@@ -10,6 +10,7 @@ from fedlabel.cli.input_files import IMAGE_SUFFIXES, require_files
 from fedlabel.cli.options import OUTPUT_FILE, create_threshold_option
 from fedlabel.cli.output import (
     format_table,
+    format_thresholds,
     print_progress,
     print_result,
     print_warnings,
@@ -74,11 +75,13 @@ def list_defects(
     result = client.list_defects(top, threshold=threshold, version=version, site_model=site_model)
     _print_items(result, _COLUMNS, output)
     suspect_count = result["suspect_count"]
+    alarm_count = sum(item["prediction"] == item["likeliest_defect"] for item in result["items"])
+    thresholds = format_thresholds(result["threshold"], result["class_thresholds"])
     print_progress(
-        f"The list has {min(top, suspect_count):,} of {'at least ' * result['has_more_suspects']}"
-        f"{suspect_count:,} groups that reach the threshold {result['threshold']} of version "
-        f"{result['model_version']}. Only labels of a random sample can show how many defects stay "
-        "below it: see `fedlabel evaluate`."
+        f"The list has {alarm_count:,} of {'at least ' * result['has_more_suspects']}"
+        f"{suspect_count:,} groups that reach the threshold {thresholds} of version "
+        f"{result['model_version']}. `fedlabel quality estimate` says how many are false alarms, "
+        "and how many defects may stay below it."
     )
 
 

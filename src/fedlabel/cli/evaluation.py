@@ -7,6 +7,7 @@ from collections.abc import Sequence
 import numpy as np
 import scipy
 
+from fedlabel.cli.output import format_thresholds
 from fedlabel.learning.model.metrics import compute_class_average_precision, summarize_quality
 
 _SAMPLE_NOTE = (
@@ -63,6 +64,7 @@ def describe_alarms(
     labels: np.ndarray,
     predictions: np.ndarray,
     threshold: float,
+    class_thresholds: dict[str, float],
     is_label_export: bool,
     clip_length: float,
 ) -> tuple[dict[str, object], str]:
@@ -72,7 +74,8 @@ def describe_alarms(
         int(np.count_nonzero(values)) for values in (labels, predictions, labels * predictions)
     )
     lines = [
-        f"At --threshold {threshold}, {alarm_count:,} alarms find {hit_count:,} of "
+        f"At --threshold {format_thresholds(threshold, class_thresholds)}, "
+        f"{alarm_count:,} alarms find {hit_count:,} of "
         f"{defect_count:,} defects: precision {_format_share(shares['precision'])}, "
         f"recall {_format_share(shares['recall'])}."
     ]
@@ -88,4 +91,6 @@ def describe_alarms(
         )
     note = _EXPORT_NOTE if is_label_export else _SAMPLE_NOTE.format(defect_count / len(labels))
     figures = {"threshold": threshold, **shares, "recall_lower_bound": bound}
-    return {**figures, "note": note}, "\n".join([*lines, note])
+    return {**figures, "class_thresholds": class_thresholds, "note": note}, "\n".join(
+        [*lines, note]
+    )

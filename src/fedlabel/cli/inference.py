@@ -28,7 +28,7 @@ from fedlabel.errors import InvalidInputError
 from fedlabel.learning.model import decisions
 from fedlabel.learning.model.evidence import describe_shortage
 from fedlabel.learning.model.onnx_inference import OnnxModel
-from fedlabel.services.predictions import ProductionModel, align_features, choose_threshold
+from fedlabel.services.predictions import ProductionModel, align_features, choose_thresholds
 from fedlabel.storage.tables.chunk import format_names, normalize_name
 from fedlabel.storage.tables.feature_order import FeatureOrder
 from fedlabel.storage.tables.frames import (
@@ -282,14 +282,23 @@ def evaluate(
             raise InvalidInputError(f"--recall needs defects, and {file} has none")
         scores = decisions.compute_defect_probabilities(probabilities[labels > 0])
         threshold = decisions.find_recall_threshold(scores, recall, clip_length)
-    threshold, warnings = choose_threshold(classifier.metadata, threshold)
+    thresholds, warnings = choose_thresholds(classifier.metadata, threshold)
     warnings += filter(None, [classifier.metadata.describe_training()])
     if shortage := describe_shortage(labels, classes, str(file)):
         warnings.append(f"These figures rest on too little evidence ({shortage}).")
     if recall and not decisions.is_recall_supported(len(scores), recall, clip_length):
         warnings.append(f"{file} has too few independent defects for --recall {recall}.")
     print_warnings(warnings)
-    predictions = decisions.predict_classes(probabilities, threshold)
+    predictions = decisions.predict_classes(
+        probabilities, thresholds.expand(probabilities.shape[1])
+    )
     ranking, table = describe_ranking(classes, labels, probabilities, predictions)
-    alarms, summary = describe_alarms(labels, predictions, threshold, is_export, clip_length)
+    alarms, summary = describe_alarms(
+        labels,
+        predictions,
+        thresholds.common,
+        thresholds.name_exceptions(classes),
+        is_export,
+        clip_length,
+    )
     print_result(ranking | alarms | {"warnings": warnings}, f"{table}\n\n{summary}")

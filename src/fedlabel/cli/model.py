@@ -6,8 +6,9 @@ import click
 
 from fedlabel.cli.connection import client_options
 from fedlabel.cli.options import OUTPUT_FILE, create_threshold_option
-from fedlabel.cli.output import print_progress, print_result, print_warnings
+from fedlabel.cli.output import format_thresholds, print_progress, print_result, print_warnings
 from fedlabel.client import Client
+from fedlabel.learning.model.decisions import Thresholds
 from fedlabel.learning.model.onnx_inference import OnnxModel
 from fedlabel.storage.node.files import write_file
 
@@ -50,13 +51,15 @@ def export_model(
     warnings = [warning] if (warning := exported.describe_training()) else exported.warnings
     print_warnings(warnings)
     write_file(output, content)
+    thresholds = Thresholds(exported.threshold or 0, exported.class_thresholds)
+    exceptions = thresholds.name_exceptions(exported.classes)
     text = (
         f"Wrote {'the site model of ' * site_model}version {version} to {output}. "
-        f"Alarm threshold: {exported.threshold}. "
+        f"Alarm threshold: {format_thresholds(exported.threshold, exceptions)}. "
         f"Rounds included: {len(lineage['rounds'])}. Sites: {', '.join(lineage['sites'])}."
     )
     document = {"output": output, "classes": exported.classes, "threshold": exported.threshold}
-    print_result(lineage | document | {"warnings": warnings}, text)
+    print_result(lineage | document | {"class_thresholds": exceptions, "warnings": warnings}, text)
 
 
 @model.command("approve")
@@ -67,8 +70,9 @@ def approve_model(client: Client, version: int, threshold: float | None) -> None
     """Make VERSION this site's production version. Other sites are not affected."""
     approval = client.approve_model(version, threshold)
     print_warnings(approval["warnings"])
+    thresholds = format_thresholds(approval["threshold"], approval["class_thresholds"])
     text = (
-        f"Approved version {version} with the alarm threshold {approval['threshold']}. "
+        f"Approved version {version} with the alarm threshold {thresholds}. "
         "Predictions now use both, and `fedlabel model export --approved` writes them."
     )
     print_result(approval, text)

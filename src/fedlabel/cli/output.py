@@ -44,3 +44,8 @@ def format_table(rows: Sequence[Sequence[object]]) -> str:
 def print_warnings(warnings: Iterable[str]) -> None:
     for warning in warnings:
         print_progress(f"Warning: {warning}")
+
+
+def format_thresholds(threshold: float | None, class_thresholds: dict[str, float]) -> str:
+    exceptions = ", ".join(f"{name}: {value}" for name, value in class_thresholds.items())
+    return f"{threshold} ({exceptions})" if exceptions else str(threshold)

@@ -6,18 +6,16 @@ from pathlib import Path
 import click
 
 from fedlabel.cli.connection import client_options
+from fedlabel.cli.estimates import format_estimate
 from fedlabel.cli.extractor_options import ImageOptions, image_options
-from fedlabel.cli.options import INPUT_FILE
-from fedlabel.cli.output import format_table, print_result
+from fedlabel.cli.options import INPUT_FILE, create_threshold_option
+from fedlabel.cli.output import format_table, print_result, print_warnings
 from fedlabel.client import Client, JsonObject
 from fedlabel.storage.tables.frames import concatenate_batches
 from fedlabel.storage.tables.labeled import read_table
 
 _PRINTED_VERSION_COUNT = 16
 _FIGURE_HEADINGS = {
-    "average_precision": "AP",
-    "unseen_average_precision": "unseen AP",
-    "local_average_precision": "local unseen AP",
     "test_average_precision": "test AP",
     "local_test_average_precision": "local test AP",
 }
@@ -25,20 +23,26 @@ _FIGURE_HEADINGS = {
 quality = click.Group("quality")
 
 
-def _print_report(report: JsonObject) -> None:
+def _format_versions(report: JsonObject) -> str:
     rows = [
         [
             f"{item['version']}{' (approved)' * (item['version'] == report['approved_version'])}"
             + " (untrained)" * (not item["is_trained"]),
-            f"{item['label_count']:,}",
             *(None if item[key] is None else f"{item[key]:.3f}" for key in _FIGURE_HEADINGS),
         ]
         for item in report["versions"][-_PRINTED_VERSION_COUNT:]
     ]
+    return (
+        f"{format_table([['version', *_FIGURE_HEADINGS.values()], *rows])}\n"
+        "AP is the mean over the defect classes. The local model has only this site's labels."
+    )
+
+
+def _print_report(report: JsonObject) -> None:
     drift = report["drift"]
     lines = [
-        format_table([["version", "unseen labels", *_FIGURE_HEADINGS.values()], *rows]),
-        "AP is the mean over the defect classes. The local model has only this site's labels.",
+        *(f"{format_estimate(estimate)}\n" for estimate in report["estimates"]),
+        *([_format_versions(report)] if report["test_row_count"] else []),
         f"Test file: {report['test_row_count']:,} rows. Drift distance: "
         + (f"{drift['distance']:.2f}." if drift else "too few uploads to measure."),
         *report["notes"],
@@ -50,8 +54,19 @@ def _print_report(report: JsonObject) -> None:
 @quality.command("show")
 @client_options()
 def show_quality(client: Client) -> None:
-    """Print the average precision (AP) of the recent versions, and the feature drift."""
+    """Print the estimates for the latest and the approved version, test figures, and drift."""
     _print_report(client.get_quality())
+
+
+@quality.command("estimate")
+@click.option("--version", type=click.IntRange(1), show_default="latest", help="The model version.")
+@create_threshold_option("the approved one, or estimated from this site's labels")
+@client_options()
+def estimate_quality(client: Client, version: int | None, threshold: float | None) -> None:
+    """Estimate a version's recall and false alarms, beside those of the site's labels alone."""
+    estimate = client.estimate_quality(version, threshold=threshold)
+    print_warnings(estimate["warnings"])
+    print_result(estimate, format_estimate(estimate))
 
 
 @quality.command("set-test-file")

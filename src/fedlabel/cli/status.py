@@ -3,6 +3,7 @@
 import click
 
 from fedlabel.cli.connection import client_options
+from fedlabel.cli.estimates import format_interval
 from fedlabel.cli.output import format_table, print_progress, print_result
 from fedlabel.cli.rounds import describe_schedule, format_rounds
 from fedlabel.client import Client, JsonObject
@@ -36,12 +37,12 @@ def _list_budget_rows(batch: JsonObject | None) -> list[tuple[str, object]]:
 
 def _describe_quality(quality: JsonObject) -> str | None:
     for score in reversed(quality["versions"]):
-        for field, data_name in (
-            ("test_average_precision", "the test file"),
-            ("average_precision", "recent labels"),
-        ):
-            if score[field] is not None:
-                return f"AP {score[field]:.2f} for version {score['version']} on {data_name}"
+        if (precision := score["test_average_precision"]) is not None:
+            return f"AP {precision:.2f} for version {score['version']} on the test file"
+    for estimate in quality["estimates"]:
+        if shared := estimate["shared"]:
+            rate = format_interval(shared["false_alarms_per_1000"])
+            return f"{rate} false alarms in 1,000 packs for version {estimate['version']}"
     return None
 
 

@@ -9,6 +9,7 @@ import numpy as np
 from fedlabel.core import codec
 from fedlabel.errors import ConflictError, InvalidInputError
 from fedlabel.learning.model import decisions
+from fedlabel.learning.model.decisions import Thresholds
 from fedlabel.learning.model.metadata import ModelMetadata, describe_untrained_version
 from fedlabel.learning.model.novelty import MIN_SAMPLE_COUNT, PoolProfile
 from fedlabel.storage.tables.chunk import format_names
@@ -21,8 +22,9 @@ class Verdict(msgspec.Struct, frozen=True):
     """On a group, by its most suspect frame `frame_id`. A frame without a group stands alone.
 
     `probability` is that frame's probability of any defect. `prediction` is its likeliest defect
-    from `threshold` up, and else the normal class. `unfamiliar_frame_count` of the group's frames
-    are unlike the site's pool; it is null if the pool was not measured.
+    from that class's `threshold` up, and else the normal class.
+    `unfamiliar_frame_count` of the group's frames are unlike the site's pool; it is null if the
+    pool was not measured.
     """
 
     group_id: str | None
@@ -68,13 +70,17 @@ def read_table(
         yield align_features(metadata, batch)
 
 
-def choose_threshold(metadata: ModelMetadata, threshold: float | None) -> tuple[float, list[str]]:
-    """Return `threshold`, or else the model's, and the warnings that apply to it."""
+def choose_thresholds(
+    metadata: ModelMetadata, threshold: float | None
+) -> tuple[Thresholds, list[str]]:
+    """Return `threshold` for all classes, or else the model's own, and the warnings that apply."""
     if threshold is not None:
-        return threshold, []
+        return Thresholds(threshold), []
     if metadata.threshold is not None:
-        return metadata.threshold, list(metadata.warnings)
-    return decisions.FALLBACK_THRESHOLD, [
+        if len(metadata.class_thresholds) not in (0, len(metadata.classes) - 1):
+            raise InvalidInputError("the model's class_thresholds need one value for each defect")
+        return Thresholds(metadata.threshold, metadata.class_thresholds), list(metadata.warnings)
+    return Thresholds(decisions.FALLBACK_THRESHOLD), [
         f"The model has no alarm threshold, so {decisions.FALLBACK_THRESHOLD} applies, which may "
         "miss most defects. `fedlabel model export` adds one that fits the site's labels."
     ]
@@ -95,7 +101,8 @@ class ProductionModel:
         self._predict_probabilities = predict_probabilities
         self.feature_count = feature_count
         self.metadata = metadata
-        self.threshold, self._warnings = choose_threshold(metadata, threshold)
+        thresholds, self._warnings = choose_thresholds(metadata, threshold)
+        self._thresholds = thresholds.expand(len(metadata.classes))
         self.profile = None
         if warning := metadata.describe_training():
             self._warnings.append(warning)
@@ -104,8 +111,8 @@ class ProductionModel:
         else:
             self._warnings.append(
                 "Frames are not compared with the pool, so a new camera would go unnoticed. That "
-                f"needs a site with {MIN_SAMPLE_COUNT} groups on running workers, and for a model "
-                "file also `model export --with-pool-summary`."
+                f"needs a site with {MIN_SAMPLE_COUNT} groups on running workers. A download also "
+                "needs an operator's token, and a file `model export --with-pool-summary`."
             )
 
     def read_table(self, source: TableSource, require_ids: bool = False) -> Iterator[FrameBatch]:
@@ -118,7 +125,7 @@ class ProductionModel:
             if self.profile
             else np.zeros(len(features), bool)
         )
-        class_indexes = decisions.predict_classes(probabilities, self.threshold)
+        class_indexes = decisions.predict_classes(probabilities, self._thresholds)
         return FramePredictions(probabilities, class_indexes, is_unfamiliar)
 
     def predict_groups(self, batches: Iterable[FrameBatch]) -> VerdictList:
@@ -140,7 +147,10 @@ class ProductionModel:
         counts = np.bincount(groups)
         unfamiliar_counts = np.bincount(groups[frames.is_unfamiliar], minlength=len(counts))
         # Log odds order the frames whose probabilities round to 1.
-        order = np.lexsort((decisions.compute_defect_log_odds(frames.probabilities), groups))
+        thresholds = self._thresholds[frames.probabilities[:, 1:].argmax(axis=1)]
+        log_odds = decisions.compute_defect_log_odds(frames.probabilities)
+        margins = log_odds - decisions.convert_to_log_odds(thresholds)
+        order = np.lexsort((margins, frames.class_indexes > 0, groups))
         rows = order[counts.cumsum() - 1]
         scores = decisions.compute_defect_probabilities(frames.probabilities[rows])
         columns = rows, frames.class_indexes[rows], scores, counts, unfamiliar_counts
@@ -149,7 +159,7 @@ class ProductionModel:
                 group_ids[row],
                 self.metadata.classes[class_index],
                 score,
-                self.threshold,
+                thresholds.item(row),
                 self.metadata.version,
                 frame_ids[row],
                 count,

@@ -7,6 +7,7 @@ from fedlabel.core.federation import ExtractorSettings
 CLASSES_KEY = "classes"
 FEATURE_NAMES_KEY = "feature_names"
 THRESHOLD_KEY = "threshold"
+CLASS_THRESHOLDS_KEY = "class_thresholds"
 
 
 class ModelMetadata(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -18,6 +19,8 @@ class ModelMetadata(msgspec.Struct, frozen=True, omit_defaults=True):
     feature_names: tuple[str, ...] = ()
     extractor: ExtractorSettings | None = None
     threshold: float | None = None
+    class_thresholds: tuple[float, ...] = ()
+    """If any differs from `threshold`: one for each defect class, for frames most like it."""
     is_trained: bool | None = None
     warnings: tuple[str, ...] = ()
     """About `threshold`."""

@@ -14,14 +14,10 @@ from fedlabel.learning.model.classifier import (
     compute_softmax,
     predict_probabilities,
 )
-from fedlabel.learning.model.decisions import (
-    FALLBACK_THRESHOLD,
-    MAX_DEFECT_SHARE,
-    estimate_threshold,
-    predict_classes,
-)
+from fedlabel.learning.model.decisions import FALLBACK_THRESHOLD, predict_classes
 from fedlabel.learning.model.embedding import Embedding, compress_features, embed_features
 from fedlabel.learning.model.fill_values import replace_fill_values
+from fedlabel.learning.model.thresholds import MAX_DEFECT_SHARE, estimate_threshold
 
 POOL_SAMPLE_COUNT = 3000
 _LANDMARK_COUNT = 256
@@ -193,3 +189,15 @@ def fit_site_model(
     weights = np.vstack([_LINEAR_DEVIATION * linear_weights, nystrom_basis @ kernel_weights])
     biases = prior.biases + _BIAS_DEVIATION * biases
     return replace(prior, biases=biases, kernel_term=replace(term, weights=weights))
+
+
+def fit_standalone_model(
+    features: np.ndarray, labels: np.ndarray, pool_sample: np.ndarray, class_count: int
+) -> Classifier:
+    """Return the site model that a site without the alliance would have."""
+    zeros = np.zeros(features.shape[1], np.float32)
+    embedding = Embedding(zeros, zeros + 1, zeros[:, None], zeros[:1])
+    weights = np.zeros((embedding.output_count, class_count - 1), np.float32)
+    biases = np.full(class_count - 1, _MIN_PRIOR_LOGIT, np.float32)
+    prior = Classifier(embedding, weights, biases, np.arange(1, class_count))
+    return fit_site_model(prior, features, labels, pool_sample)

@@ -46,6 +46,10 @@ class Approval(msgspec.Struct, frozen=True):
     threshold: float | None = None
     is_trained: bool | None = None
     warnings: tuple[str, ...] = ()
+    class_thresholds: tuple[float, ...] = ()
+    """If any differs from `threshold`: one for each defect class."""
+    pool_sequence: int = 0
+    """The last upload that the pool profile describes, or 0 if it is unknown."""
 
 
 class _StoredClassifier(msgspec.Struct, frozen=True, array_like=True):
@@ -161,12 +165,20 @@ class ModelRegistry:
         item = await self._store.get(_POOL_PROFILE_KEY)
         return item.value if item else b""
 
-    async def add_pool_profile(self, profile: bytes) -> None:
-        """Store `profile` if the current approval has none."""
-        approval, stored = await self._store.get_many([_APPROVAL_KEY, _POOL_PROFILE_KEY])
-        if approval and profile and not stored:
-            writes = {_APPROVAL_KEY: approval.value, _POOL_PROFILE_KEY: profile}
-            await self._store.commit({_APPROVAL_KEY: approval.revision}, writes)
+    async def read_profile_revision(self) -> int:
+        item = await self._store.get(_POOL_PROFILE_KEY)
+        return item.revision if item else ABSENT
+
+    async def replace_pool_profile(self, profile: bytes, revision: int) -> bool:
+        """Return whether `revision`, from `read_approval`, was still current."""
+        approval = await self._store.get(_APPROVAL_KEY)
+        writes = {_APPROVAL_KEY: approval.value if approval else None, _POOL_PROFILE_KEY: profile}
+        return bool(await self._store.commit({_APPROVAL_KEY: revision}, writes))
+
+    async def delete_pool_profile(self) -> None:
+        """No profile whose measurement has already started is stored afterwards."""
+        while not await self.replace_pool_profile(b"", (await self.read_approval())[1]):
+            pass
 
     async def get_version_approval(self, version: int) -> Approval | None:
         """Return the last approval of `version`, also if another version is in production now."""
@@ -175,13 +187,18 @@ class ModelRegistry:
         approvals = (codec.decode(item.value, Approval) for item in items)
         return next((approval for approval in approvals if approval.version == version), None)
 
-    async def save_approval(self, approval: Approval, pool_profile: bytes = b"") -> None:
-        """Exempt the weights of `approval.version` from deletion, and then store `approval`."""
+    async def save_approval(
+        self, approval: Approval, pool_profile: bytes = b"", profile_revision: int = ABSENT
+    ) -> None:
+        """Exempt the weights of `approval.version` from deletion, and then store `approval`.
+
+        `profile_revision` is from `read_profile_revision`, before `pool_profile` was measured.
+        """
         _, arrays = await self._read_classifier(approval.version)
         for name, data in arrays.items():
             await self._save_array(_APPROVED_ARRAY_PREFIX + name, data)
         while True:
-            item = await self._store.get(_APPROVAL_KEY)
+            item, profile = await self._store.get_many([_APPROVAL_KEY, _POOL_PROFILE_KEY])
             # An approval from store format 3 or earlier has no key of its version yet.
             approvals = [codec.decode(item.value, Approval), approval] if item else [approval]
             # A restore orders approvals by time, so a clock that steps back must not reorder them.
@@ -192,8 +209,13 @@ class ModelRegistry:
                 for entry in approvals
             }
             writes[_APPROVAL_KEY] = codec.encode(approvals[-1])
-            writes[_POOL_PROFILE_KEY] = pool_profile or None
-            if await self._store.commit({_APPROVAL_KEY: item.revision if item else ABSENT}, writes):
+            expected = {
+                _APPROVAL_KEY: item.revision if item else ABSENT,
+                _POOL_PROFILE_KEY: profile.revision if profile else ABSENT,
+            }
+            is_current = expected[_POOL_PROFILE_KEY] == profile_revision
+            writes[_POOL_PROFILE_KEY] = pool_profile if is_current else b""
+            if await self._store.commit(expected, writes):
                 return
 
     async def save_version(self, lineage: Lineage, classifier: Classifier) -> None:

@@ -17,6 +17,7 @@ from msgspec.structs import replace
 
 from fedlabel.core import codec
 from fedlabel.errors import FedlabelError, NotFoundError, UnavailableError
+from fedlabel.services.protocol.models import ModelRegistry
 from fedlabel.services.site.evaluation.held_out import read_held_out, remove_held_out_rows
 from fedlabel.services.site.labels.assignments import read_assignments
 from fedlabel.services.site.labels.events import format_assignment_id
@@ -288,6 +289,7 @@ class Eraser:
         await LabelImporter(self._store).wait_until_idle()  # It may have staged one of `units`.
         await remove_erased_bodies(self._store, units)
         await redact_frames(self._store, set(units))
+        await ModelRegistry(self._store).delete_pool_profile()
         await purge_history(self._config)
         items = iterate_items(self._store, OPEN_ERASURE_PREFIX)
         pending = {codec.decode(item.value, Erasure).unit async for item in items} - set(units)

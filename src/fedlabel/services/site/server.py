@@ -27,6 +27,7 @@ from fedlabel.services.site.api.uploads import UploadApi
 from fedlabel.services.site.entry_records import SiteIdentity
 from fedlabel.services.site.erasure import Eraser
 from fedlabel.services.site.evaluation.quality import QualityMonitor
+from fedlabel.services.site.evaluation.schedule import compute_delay_seconds
 from fedlabel.services.site.outbound_log import OutboundLog
 from fedlabel.services.site.participant import Participant, ReplyGuard
 from fedlabel.services.site.prefetch import RoundPrefetcher
@@ -99,7 +100,12 @@ async def run_site_server(config: NodeConfig) -> None:
             ModelRegistry(store),
             Uplink(config, get_federation, partial(participant.handle, guards=guards)),
             uploads,
-            QualityMonitor(store, pool, lambda: get_federation().classes),
+            QualityMonitor(
+                store,
+                pool,
+                lambda: get_federation().classes,
+                lambda: compute_delay_seconds(get_federation().timing, clock()),
+            ),
             Eraser(config, store, pool.eraser),
         )
         await _serve_site(etcd_store, RoundPrefetcher(participant, pool, noise, clock), services)

@@ -14,10 +14,12 @@ from fedlabel.core.accounting import FULL_WEIGHT
 from fedlabel.core.federation import Federation
 from fedlabel.core.messages import Reply, Request
 from fedlabel.errors import FedlabelError, InvalidInputError
-from fedlabel.learning.model.metadata import THRESHOLD_KEY
+from fedlabel.learning.model.classifier import Classifier
+from fedlabel.learning.model.decisions import Thresholds
+from fedlabel.learning.model.metadata import CLASS_THRESHOLDS_KEY, THRESHOLD_KEY
 from fedlabel.learning.model.onnx_export import add_metadata, export_onnx
 from fedlabel.services.protocol.transcript import RecordingLink
-from fedlabel.services.site.evaluation.local_fits import create_site_model, get_version_threshold
+from fedlabel.services.site.evaluation.local_fits import create_site_model, get_version_thresholds
 from fedlabel.services.site.reports import PrivacyReport
 from fedlabel.storage.pool.hashing import hash_unit
 from fedlabel.storage.pool.interface import Frame
@@ -69,6 +71,11 @@ def run_coroutine(coroutine: Coroutine[None, None, T]) -> T:
     except StopIteration as stop:
         return cast(T, stop.value)
     raise RuntimeError(f"{coroutine} suspended outside an event loop")
+
+
+def _export_with_thresholds(classifier: Classifier, thresholds: Thresholds) -> bytes:
+    content = add_metadata(export_onnx(classifier), THRESHOLD_KEY, thresholds.common)
+    return add_metadata(content, CLASS_THRESHOLDS_KEY, thresholds.by_class)
 
 
 class InProcessSiteHandle:
@@ -130,13 +137,17 @@ class InProcessSiteHandle:
 
     def download_model(self, version: int, with_threshold: bool = False) -> bytes:
         store, classifier = self._site.store, self._run(self._site.models.get_classifier(version))
-        threshold = self._run(get_version_threshold(store, version)) if with_threshold else None
-        return add_metadata(export_onnx(classifier), THRESHOLD_KEY, threshold)
+        if not with_threshold:
+            return export_onnx(classifier)
+        return _export_with_thresholds(
+            classifier, self._run(get_version_thresholds(store, version))
+        )
 
     def download_site_model(self) -> bytes:
         site, version = self._site, self.get_latest_version()
-        classifier, threshold = self._run(create_site_model(site.store, site.pool, version))
-        return add_metadata(export_onnx(classifier), THRESHOLD_KEY, threshold)
+        return _export_with_thresholds(
+            *self._run(create_site_model(site.store, site.pool, version))
+        )
 
 
 class InProcessEngine:

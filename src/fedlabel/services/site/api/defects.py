@@ -10,7 +10,7 @@ import numpy as np
 
 from fedlabel.errors import UnavailableError
 from fedlabel.learning.model.classifier import Classifier, predict_probabilities
-from fedlabel.learning.model.decisions import compute_defect_probabilities
+from fedlabel.learning.model.decisions import compute_defect_probabilities, predict_classes
 from fedlabel.learning.model.encoder import Encoder
 from fedlabel.learning.settings import get_learner
 from fedlabel.services.site.api.models import Threshold, fit_current_site_model, get_local_version
@@ -51,6 +51,7 @@ class DefectList(msgspec.Struct, frozen=True):
     """`coverage` is the share of the pool's shards of which every frame was examined.
 
     `suspect_count` groups reach `threshold`, or at least as many if `has_more_suspects` is set.
+    A defect in `class_thresholds` has that threshold instead.
     """
 
     items: list[Defect]
@@ -58,6 +59,7 @@ class DefectList(msgspec.Struct, frozen=True):
     model_version: int
     coverage: float
     threshold: float
+    class_thresholds: dict[str, float]
     suspect_count: int
     has_more_suspects: bool
     warnings: list[str]
@@ -121,38 +123,48 @@ class DefectApi(SiteApi):
             review = await review_classifier(
                 services.store, version, classifier, classes, threshold
             )
-        threshold, warnings = review.threshold, review.list_warnings(version)
+        thresholds, warnings = review.thresholds, review.list_warnings(version)
         limit = max(top, MIN_SEARCHED_COUNT)
         frames, coverage = await search_pool(services, classifier, limit, deadline)
         features = np.reshape([frame.features for frame in frames], (-1, classifier.feature_count))
         probabilities = await asyncio.to_thread(predict_probabilities, classifier, features)
-        items = await self._describe_frames(frames[:top], probabilities[:top], threshold)
-        count = int(np.sum(compute_defect_probabilities(probabilities) >= threshold))
-        is_lower_bound = count == limit or coverage < 1
+        limits = thresholds.expand(classifier.class_count)
+        items = await self._describe_frames(frames[:top], probabilities[:top], limits)
+        count = int(np.count_nonzero(predict_classes(probabilities, limits)))
+        reached_count = np.count_nonzero(predict_classes(probabilities, limits.min()))
+        is_lower_bound = bool(reached_count == limit) or coverage < 1
         warnings += list_coverage_warnings(coverage)
         return DefectList(
-            items, None, version, coverage, threshold, count, is_lower_bound, warnings
+            items,
+            None,
+            version,
+            coverage,
+            thresholds.common,
+            thresholds.name_exceptions(classes),
+            count,
+            is_lower_bound,
+            warnings,
         )
 
     async def _describe_frames(
-        self, frames: list[Frame], probabilities: np.ndarray, threshold: float
+        self, frames: list[Frame], probabilities: np.ndarray, thresholds: np.ndarray
     ) -> list[Defect]:
         answers = await read_answers(self._services, frames)
         classes = await self._services.list_model_classes()
         # The order comes from another batch size, whose rounding can differ in the last digit.
         scores = np.minimum.accumulate(compute_defect_probabilities(probabilities)).tolist()
-        names = [classes[1 + index] for index in probabilities[:, 1:].argmax(axis=1)]
+        columns = probabilities[:, 1:].argmax(axis=1).tolist()
         return [
             Defect(
                 frame.group_id,
                 frame.frame_id,
-                prediction=name if score >= threshold else classes[0],
+                prediction=classes[1 + column] if score >= thresholds[column] else classes[0],
                 probability=score,
-                likeliest_defect=name,
+                likeliest_defect=classes[1 + column],
                 label=label,
                 state=state,
             )
-            for frame, name, score, (label, state) in zip(
-                frames, names, scores, answers, strict=True
+            for frame, column, score, (label, state) in zip(
+                frames, columns, scores, answers, strict=True
             )
         ]

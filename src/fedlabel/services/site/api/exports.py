@@ -39,13 +39,20 @@ async def describe_classifier(
     classes = (await services.list_model_classes())[: classifier.class_count]
     metadata = get_public_metadata(services)
     aliases = {old: new for old, new in metadata.former_class_names.items() if new in classes}
+    if review:
+        metadata = replace(
+            metadata,
+            threshold=review.thresholds.common,
+            class_thresholds=review.thresholds.by_class,
+            is_trained=review.is_trained,
+            warnings=review.warnings,
+        )
     return replace(
         metadata,
         version=version,
         classes=classes,
         former_class_names=aliases,
         pool_profile=pool_profile,
-        **(review._asdict() if review else {}),
     )
 
 

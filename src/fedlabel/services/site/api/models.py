@@ -7,7 +7,7 @@ from typing import Annotated
 
 import msgspec
 
-from fedlabel.errors import NotFoundError, UnavailableError
+from fedlabel.errors import ForbiddenError, NotFoundError, UnavailableError
 from fedlabel.learning.model.classifier import Classifier
 from fedlabel.services.protocol.models import VERSION_APPROVAL_PREFIX, Approval
 from fedlabel.services.site.api.exports import (
@@ -41,11 +41,15 @@ class ApprovalRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class ApprovedVersion(ModelVersion, frozen=True):
-    """A frame is an alarm if its probability of any defect reaches `threshold`."""
+    """A frame is an alarm if its probability of any defect reaches `threshold`.
+
+    If its likeliest defect is in `class_thresholds`, that value applies instead.
+    """
 
     approved_by: str
     approved_at: datetime | None
     threshold: float
+    class_thresholds: dict[str, float]
     warnings: list[str]
 
 
@@ -114,14 +118,25 @@ class ModelApi:
             return await self.get_approved_model()
         services, classes = self._services, await self._services.list_model_classes()
         classifier = await self._models.get_classifier(body.version)
+        sequence = await services.pool.get_sequence()
+        profile_revision = await self._models.read_profile_revision()
         review, profile = await asyncio.gather(
             local_fits.review_classifier(
                 self._store, body.version, classifier, classes, body.threshold
             ),
-            local_fits.measure_pool_profile(services.pool),
+            local_fits.measure_pool_profile(services.pool, sequence),
         )
-        approval = Approval(body.version, account.name, services.clock(), *review)
-        await self._models.save_approval(approval, profile)
+        approval = Approval(
+            body.version,
+            account.name,
+            services.clock(),
+            review.thresholds.common,
+            review.is_trained,
+            review.warnings,
+            review.thresholds.by_class,
+            sequence,
+        )
+        await self._models.save_approval(approval, profile, profile_revision)
         await asyncio.sleep(APPROVAL_LEASE_SECONDS)
         return await self._describe_approval(approval)
 
@@ -145,15 +160,22 @@ class ModelApi:
 
     @endpoint("GET", "/v1/models/{version}/onnx", OPERATOR + EXPERT, download_type=ONNX_TYPE)
     async def download_model(
-        self, version: Index, with_threshold: bool = False, with_pool_summary: bool = False
+        self,
+        account: Account,
+        version: Index,
+        with_threshold: bool = False,
+        with_pool_summary: bool = False,
     ) -> Download:
         """Return a version as ONNX: raw float32 features in, class probabilities out.
 
         The file is the same at all sites, unless `with_threshold` adds this site's alarm threshold
-        and its warnings. `with_pool_summary` adds these and a summary that reveals pool frames.
+        and its warnings. `with_pool_summary` adds these and a summary that reveals pool frames,
+        and needs an operator.
         """
         services, classifier = self._services, await self._models.get_classifier(version)
         if with_pool_summary:
+            if account.role != "operator":
+                raise ForbiddenError("with_pool_summary needs an operator's token")
             approval = await self._models.get_approval()
             metadata = await describe_version(services, version, classifier, approval)
         elif with_threshold:
@@ -171,6 +193,7 @@ class ModelApi:
             **msgspec.structs.asdict(lineage),
             approved_by=approval.approved_by,
             approved_at=convert_time(approval.approved_at),
-            threshold=review.threshold,
+            threshold=review.thresholds.common,
+            class_thresholds=review.thresholds.name_exceptions(classes),
             warnings=review.list_warnings(version),
         )

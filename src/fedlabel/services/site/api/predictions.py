@@ -6,8 +6,10 @@ import hashlib
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Annotated
+
+from msgspec.structs import replace
 
 from fedlabel.errors import ConflictError, TooLargeError
 from fedlabel.learning.model.classifier import Classifier, predict_probabilities
@@ -21,6 +23,7 @@ from fedlabel.services.site.api.exports import (
 )
 from fedlabel.services.site.api.models import APPROVAL_LEASE_SECONDS
 from fedlabel.services.site.api.services import SiteApi, SiteServices
+from fedlabel.services.web.accounts import Account
 from fedlabel.services.web.bodies import MAX_SMALL_CONTENT_BYTES
 from fedlabel.services.web.concurrency import CoalescedRead
 from fedlabel.services.web.endpoints import CAMERA, EXPERT, OPERATOR, Download, endpoint
@@ -36,12 +39,16 @@ class _ApprovedModel:
     """The model is loaded again when this changes."""
     classifier: Classifier
     model: ProductionModel
+    _exports: dict[bool, tuple[bytes, str]] = field(default_factory=dict)
 
-    @functools.cached_property
-    def exported(self) -> tuple[bytes, str]:
-        """The ONNX file and its digest. The first access blocks."""
-        content = export_classifier(self.classifier, self.model.metadata)
-        return content, hashlib.sha256(content).hexdigest()
+    def export_model(self, has_pool_profile: bool) -> tuple[bytes, str]:
+        """Return the ONNX file and its digest. The first call blocks."""
+        if has_pool_profile not in self._exports:
+            metadata = self.model.metadata
+            metadata = metadata if has_pool_profile else replace(metadata, pool_profile=b"")
+            content = export_classifier(self.classifier, metadata)
+            self._exports[has_pool_profile] = content, hashlib.sha256(content).hexdigest()
+        return self._exports[has_pool_profile]
 
 
 def _read_batches(model: ProductionModel, content: bytes) -> Iterator[FrameBatch]:
@@ -82,10 +89,15 @@ class PredictionApi(SiteApi):
         return await asyncio.wrap_future(executor.submit(model.predict_groups, batches))
 
     @endpoint("GET", "/v1/predictions/model", OPERATOR + EXPERT, download_type=ONNX_TYPE)
-    async def download_production_model(self, known_digest: str = "") -> Download | None:
-        """Return the approved version as ONNX, or 204 if its SHA-256 in hex is `known_digest`."""
+    async def download_production_model(
+        self, account: Account, known_digest: str = ""
+    ) -> Download | None:
+        """Return the approved version as ONNX, or 204 if its SHA-256 in hex is `known_digest`.
+
+        Only an operator's file has the pool summary, which reveals pool frames.
+        """
         approved = await self._get_approved()
-        content, digest = await asyncio.to_thread(lambda: approved.exported)
+        content, digest = await asyncio.to_thread(approved.export_model, account.role == "operator")
         return None if digest == known_digest else Download(content, ONNX_TYPE)
 
     async def _get_approved(self) -> _ApprovedModel:

@@ -7,12 +7,14 @@ import numpy as np
 
 from fedlabel.errors import TooLargeError
 from fedlabel.services.site.api.imports import MAX_LABEL_FILE_BYTES, read_label_file
+from fedlabel.services.site.api.models import Threshold, get_local_version
 from fedlabel.services.site.api.services import SiteApi
+from fedlabel.services.site.evaluation.estimates import VersionEstimate
 from fedlabel.services.site.evaluation.held_out import HELD_OUT_KEY, HeldOutSet, write_held_out
 from fedlabel.services.site.evaluation.quality import QualityReport
 from fedlabel.services.site.frame_lookup import hash_batch, mask_erased_uploads
 from fedlabel.services.web.bodies import SpooledBody
-from fedlabel.services.web.endpoints import OBSERVER, OPERATOR, WritePolicy, endpoint
+from fedlabel.services.web.endpoints import OBSERVER, OPERATOR, Index, WritePolicy, endpoint
 from fedlabel.services.worker.erased_units import list_erased_units
 from fedlabel.storage.pool.hashing import hash_units, mix_bits
 from fedlabel.storage.pool.text import TextColumn
@@ -33,8 +35,20 @@ def _hash_directories(batch: FrameBatch, units: np.ndarray) -> np.ndarray:
 class QualityApi(SiteApi):
     @endpoint("GET", "/v1/quality", OBSERVER)
     async def get_quality(self) -> QualityReport:
-        """Return the quality of each model version at this site, and the drift of its features."""
+        """Return estimates for the latest and the approved version, test figures and drift."""
         return await self._services.monitor.refresh_report()
+
+    @endpoint("GET", "/v1/quality/estimate", OPERATOR)
+    async def estimate_quality(
+        self, version: Index = 0, threshold: Threshold | None = None
+    ) -> VersionEstimate:
+        """Estimate recall and false alarms on the pool, for `version` or else the latest.
+
+        Without `threshold`, those approved with the version apply, or else the site's defaults.
+        """
+        version = version or await get_local_version(self._services)
+        async with self._services.model_lock:
+            return await self._services.monitor.estimate_version(version, threshold)
 
     @endpoint("PUT", "/v1/quality/test-file", OPERATOR, write_policy=WritePolicy(HELD_OUT_KEY))
     async def set_test_file(

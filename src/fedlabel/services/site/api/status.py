@@ -188,16 +188,27 @@ def _create_quality_gauges(quality: QualityReport) -> list[Metric]:
         series: value
         for score in quality.versions
         for series, value in (
-            ("shared_on_labels", score.average_precision),
-            ("shared_on_unseen_labels", score.unseen_average_precision),
-            ("local_on_unseen_labels", score.local_average_precision),
             ("shared_on_test_file", score.test_average_precision),
             ("local_on_test_file", score.local_test_average_precision),
         )
         if value is not None
     }
     distance = quality.drift.distance if quality.drift else None
+    figures = quality.estimates[-1].shared if quality.estimates else None
+    intervals = {
+        "recall": figures.recall if figures else None,
+        "false_alarms_per_1000": figures.false_alarms_per_1000 if figures else None,
+    }
     return [
+        *(
+            create_labeled_gauge(
+                name,
+                "90% interval for the approved version, or else the latest.",
+                "bound",
+                {"lower": interval.lower, "upper": interval.upper} if interval else {},
+            )
+            for name, interval in intervals.items()
+        ),
         create_labeled_gauge(
             "average_precision", "Of the last scored version.", "series", precisions
         ),

@@ -1,19 +1,18 @@
-// The site's quality trend: average precision by model version.
+// The site's estimates of recall and false alarms, and average precision by model version.
 
-import { createPanel, createTable } from "./components.js";
-import { createElement, createNote, formatCount } from "./dom.js";
+import { callApi } from "./api.js";
+import { createPanel, createTable, showResult } from "./components.js";
+import { createButton, createElement, createNote, formatCount, formatTime } from "./dom.js";
 
 const SERIES = [
-  { field: "average_precision", name: "Shared model, on recent labels", style: "recent" },
-  { field: "unseen_average_precision", name: "Shared model, on unseen labels", style: "shared" },
-  { field: "local_average_precision", name: "Own labels alone, on unseen labels", style: "local" },
-  { field: "test_average_precision", name: "Shared model, on the test file", style: "shared test" },
+  { field: "test_average_precision", name: "Shared model, on the test file", style: "shared" },
   {
     field: "local_test_average_precision",
     name: "Own labels alone, on the test file",
-    style: "local test",
+    style: "local",
   },
 ];
+const COMPARISON_TIMEOUT_MS = 120_000;
 const PLOT = { left: 34, right: 470, top: 8, bottom: 148 };
 
 function createSvgElement(tagName, attributes, ...children) {
@@ -57,6 +56,78 @@ function createChart(series, firstVersion, lastVersion) {
   return createSvgElement("svg", attributes, ...axes, ...lines);
 }
 
+const formatFigure = (value) =>
+  value.toLocaleString("en", { maximumFractionDigits: value < 10 ? 2 : 0 });
+
+function formatInterval({ lower, estimate, upper }) {
+  const range = `${formatFigure(lower)} to ${formatFigure(upper)}`;
+  return estimate === null ? `? (${range})` : `${formatFigure(estimate)} (${range})`;
+}
+
+export function formatThresholds({ threshold, class_thresholds: exceptions }) {
+  const texts = Object.entries(exceptions).map(([name, value]) => `${name}: ${value}`);
+  return texts.length ? `${threshold} (${texts.join(", ")})` : `${threshold}`;
+}
+
+function createFigureTable({ shared, alone }) {
+  const models = alone ? [shared, alone] : [shared];
+  const createRow = (name, select) => [
+    name,
+    ...models.flatMap((model) =>
+      [select(model).found_per_1000, select(model).recall].map(formatInterval),
+    ),
+  ];
+  const falseAlarms = models.flatMap((model) => [formatInterval(model.false_alarms_per_1000), ""]);
+  const rows = [
+    ...shared.classes.map(({ name }, index) => createRow(name, (model) => model.classes[index])),
+    createRow("Any defect", (model) => model),
+    ["False alarms", ...falseAlarms],
+  ];
+  const headings = ["Class", "Alarms in 1,000 packs", "Recall", "Alone: alarms", "Alone: recall"];
+  return createTable(rows, headings.slice(0, rows[0].length));
+}
+
+function describeEvidence(estimate) {
+  const share = estimate.undrawable_share;
+  return (
+    `${formatFigure(estimate.shared.alarms_per_1000)} alarms in 1,000 packs at the threshold ` +
+    `${formatThresholds(estimate)}. From the labels of ${formatCount(estimate.label_count)} of ` +
+    `${formatCount(estimate.pack_count)} packs, with 90% intervals; ? is too little evidence. ` +
+    (estimate.alone ? "Alone is a model of only this site's labels, with as many alarms. " : "") +
+    (share === null ? "" : `${Math.round(100 * share)}% of the pool had no chance in the last draw.`)
+  );
+}
+
+const listEstimateElements = (estimate) => [
+  ...(estimate.shared ? [createNote(describeEvidence(estimate)), createFigureTable(estimate)] : []),
+  ...estimate.notes.map((text) => createNote(text)),
+];
+
+export function renderEstimate(estimate, { approved_version: approvedVersion }) {
+  const { version } = estimate;
+  const panel = createPanel(
+    `Estimates for version ${version}${version === approvedVersion ? " (approved)" : ""}`,
+    ...listEstimateElements(estimate),
+  );
+  panel.classList.add("wide");
+  return panel;
+}
+
+async function loadComparison() {
+  const options = { timeoutMs: COMPARISON_TIMEOUT_MS, reportsOutage: true };
+  const estimate = await callApi("GET", "/v1/quality/estimate", options);
+  const heading = createNote(`Version ${estimate.version}, at ${formatTime(new Date())}.`);
+  return createElement("div", {}, heading, ...listEstimateElements(estimate));
+}
+
+export function createComparisonPanel() {
+  const body = createElement("div", {}, createNote("What this site's labels alone would give."));
+  const button = createButton("Compare", () => showResult(body, "Fitting…", loadComparison()));
+  const element = createPanel("With and without the alliance", button, body);
+  element.classList.add("wide");
+  return { element };
+}
+
 export function renderQuality({ versions, drift, notes, test_row_count: testRowCount }) {
   const series = SERIES.map((item) => ({
     ...item,
@@ -73,10 +144,10 @@ export function renderQuality({ versions, drift, notes, test_row_count: testRowC
   });
   return createPanel(
     "Model quality at this site",
-    createNote("Average precision over the defect classes. These figures never leave this site."),
+    createNote("Average precision on the test file. These figures never leave this site."),
     series.length
       ? createChart(series, versions[0].version, versions.at(-1).version)
-      : createNote("Not measured yet."),
+      : createNote("Not measured. Without a test file, see the estimates below."),
     ...notes.map((text) => createNote(text)),
     createTable([
       ...legendRows,

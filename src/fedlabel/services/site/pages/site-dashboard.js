@@ -29,7 +29,7 @@ import {
   getElement,
 } from "./dom.js";
 import { renderOutlook } from "./outlook.js";
-import { renderQuality } from "./quality.js";
+import { createComparisonPanel, formatThresholds, renderEstimate, renderQuality } from "./quality.js";
 
 const SCAN_TIMEOUT_MS = 60_000;
 
@@ -136,20 +136,22 @@ function renderClaims(claims) {
 async function loadDefects() {
   const options = { timeoutMs: SCAN_TIMEOUT_MS, reportsOutage: true };
   const result = await callApi("GET", "/v1/defects?top=100", options);
-  const { items, threshold, suspect_count: suspectCount } = result;
-  const rows = items.map(({ probability, ...item }) => [
+  const { items, suspect_count: suspectCount } = result;
+  const isAlarm = (item) => item.prediction === item.likeliest_defect;
+  const alarmCount = items.filter(isAlarm).length;
+  const rows = items.map((item) => [
     item.group_id,
     item.frame_id,
     item.likeliest_defect,
-    createBadge(probability >= threshold ? "bad" : "neutral", probability.toPrecision(2)),
+    createBadge(isAlarm(item) ? "bad" : "neutral", item.probability.toPrecision(2)),
     item.label ?? item.state?.replace("_", " "),
   ]);
   const total = `${result.has_more_suspects ? "at least " : ""}${formatCount(suspectCount)}`;
   const summary =
-    `Showing ${Math.min(items.length, suspectCount)} of ${total} suspected packs` +
-    `${items.length > suspectCount ? ", and then the next likeliest in grey" : ""}. ` +
+    `Showing ${alarmCount} of ${total} suspected packs` +
+    `${items.length > alarmCount ? ", and then the next likeliest in grey" : ""}. ` +
     `Version ${result.model_version} scored them at ${formatTime(new Date())}, ` +
-    `and its alarm threshold is ${threshold}.`;
+    `and its alarm threshold is ${formatThresholds(result)}.`;
   return createElement(
     "div",
     {},
@@ -218,11 +220,13 @@ const renderStatus = (status) => [
   renderQuality(status.quality),
   renderPool(status),
   renderPrivacy(status.privacy),
+  ...status.quality.estimates.map((item) => renderEstimate(item, status.quality)),
 ];
 
 const isOperator = (await startDashboardSession(confirmSignOut)).role === "operator";
 getElement("review-link").hidden = !isOperator;
 const operatorPanels = [
+  createComparisonPanel(),
   createDefectPanel(),
   createSimilarPanel(),
   createPagedPanel("Open frames", "/v1/claims", renderClaims),

@@ -1,0 +1,34 @@
+"""The labels from which a site fits and judges models."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from fedlabel.services.site.labels.assignments import list_recent_labels
+from fedlabel.services.site.labels.events import Assignment
+from fedlabel.storage.store.interface import Store
+
+_MAX_LABEL_COUNT = 10_000
+_MAX_VALUE_COUNT = 5_120_000
+
+
+async def read_labels(store: Store, feature_count: int) -> list[Assignment]:
+    """Return the newest labels, in an order that a restore does not change."""
+    limit = min(_MAX_LABEL_COUNT, _MAX_VALUE_COUNT // feature_count)
+    return sorted(await list_recent_labels(store, limit), key=lambda item: item.frame.unit)
+
+
+def select_drawn_labels(items: Sequence[Assignment]) -> list[Assignment]:
+    """Omit imports. They may have been selected by their labels, and so are no sample."""
+    return [item for item in items if item.expert is not None]
+
+
+def stack_labels(items: Sequence[Assignment], feature_count: int) -> tuple[np.ndarray, np.ndarray]:
+    features = np.array([item.frame.features for item in items], np.float32)
+    return features.reshape(-1, feature_count), np.array([item.label for item in items], np.int64)
+
+
+def list_draw_probabilities(items: Sequence[Assignment]) -> np.ndarray:
+    """Imports and the draws of earlier releases have NaN."""
+    chances = (item.frame.chance for item in items)
+    return np.array([chance.probability if chance else np.nan for chance in chances], np.float64)
