@@ -245,18 +245,7 @@ async def test_replayed_attestation_and_replayed_opening_are_refused():
     assert (await site.participant.handle(StepRequest(versions, opening))).status == "restored"
 
 
-@pytest.mark.parametrize(
-    "is_store_lost",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="WRONG-96: an earlier version is listed"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("is_store_lost", [False, True])
 async def test_restored_label_is_in_no_version_that_was_trained_without_it(is_store_lost):
     _, observer, site, labels = await start_alliance()
     old_backup = await create_backup(site)

@@ -24,7 +24,7 @@ from tests.support.old_releases import STOPS, list_items, upgrade_alliance
 
 
 def check_stored_fields(actual, expected, skipped_names, path=""):
-    if path.endswith(".members"):
+    if path.endswith((".members", ".picks")):
         actual, expected = dict(enumerate(actual)), dict(enumerate(expected))
         assert actual.keys() == expected.keys()
     if not isinstance(expected, dict):
@@ -50,14 +50,14 @@ def check_public_state(old, expected):
 @pytest.mark.parametrize("name", [name for name in STOPS if not name.startswith("1-")])
 async def test_replay_gives_the_state_that_the_release_computed(name):
     """The replay uses the current rules, so this fails if a change of them alters old logs."""
-    stop = STOPS[name]
+    stop, skipped_names = STOPS[name], {"public", "ledger", "restore", "cutoff_index"}
     public = format_3.replay_public_state(await find_old_log(MemoryStore(list_items(stop))))
     check_public_state(public, decode_fields(stop["state"]))
     for site in (site for site in stop["sites"].values() if site["epsilon"]):
         old = format_3.replay_site_state(await find_old_log(MemoryStore(list_items(site))))
         expected = decode_fields(site["state"])
         check_public_state(old.public, expected["public"])
-        check_stored_fields(encode_fields(old.common), expected, {"public", "ledger", "restore"})
+        check_stored_fields(encode_fields(old.common), expected, skipped_names)
         assert bool(old.common.restore) == bool(expected["restore"])
         ledger, reserved = decode_ledger(expected["ledger"])
         stored_names = expected["ledger"].keys() - {"max_charges"}

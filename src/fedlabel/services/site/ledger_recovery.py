@@ -77,7 +77,10 @@ async def recover_ledger(
     )
     tail_charge, sequence = _bound_tail_charge(newest, current, last_proposals), restore.sequence
     has_all_accounts = is_attested and newest.has_label_cutoff and tail_charge is not None
-    saved = await publish_saved_labels(store, backup, current, min_version)
+    has_all_steps = is_attested and newest.label_bounds == get_label_bounds(current)
+    saved = await publish_saved_labels(
+        store, backup, current, min_version, newest.ledger if has_all_steps else None
+    )
     ledger = await _recover_labels(
         store, backup, saved, newest, current, is_attested, has_all_corrections, has_all_accounts
     )

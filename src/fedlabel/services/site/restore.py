@@ -7,6 +7,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from fedlabel.core.accounts import LabelAccounts
+from fedlabel.core.ledger import Ledger
 from fedlabel.core.state import PublicState
 from fedlabel.services.site.label_cutoffs import list_round_labels
 from fedlabel.services.site.labels.assignments import list_ids, read_units
@@ -70,9 +71,12 @@ async def _update_class_indexes(store: Store, labels: list[SavedLabel]) -> list[
 
 
 async def publish_saved_labels(
-    store: Store, backup: SiteState, current: PublicState, min_version: int
+    store: Store, backup: SiteState, current: PublicState, min_version: int, ledger: Ledger | None
 ) -> LabelAccounts:
-    """Record the lost versions that include the backup's labels, and return their accounts."""
+    """Record the lost versions that include the backup's labels, and return their accounts.
+
+    `ledger` lacks no label step, so it shows which labels no version includes.
+    """
     assert backup.restore is not None
     public, next_version = backup.public, current.lineage.version + 1
     # No sum includes a label until a round has its class.
@@ -92,9 +96,16 @@ async def publish_saved_labels(
     }
     versions = np.array([offset_versions[offset] for offset in offsets], np.int64)
     versions = np.maximum(versions, min(next_version, min_version))
+    units = np.array([item.unit for item in saved], np.uint64)
+    if ledger:
+        # The account of an expired version is gone, but `imported_units` keeps an import's unit.
+        table = (await read_index(store)).table
+        is_new = ~np.isin(units, ledger.imported_units) & ~table.get_values(table.is_picked, units)
+        is_new |= versions >= ledger.first_retained_version
+        versions[is_new & ~ledger.labels.find_rows(units)[1]] = next_version
     labels = backup.ledger.create_labels(
         current,
-        units=np.array([item.unit for item in saved], np.uint64),
+        units=units,
         labels=np.array([item.label for item in saved], np.int64),
         is_unused=np.array([item.is_unused for item in saved], np.bool_),
         max_weights=np.array([item.weight for item in saved], np.int64),

@@ -1,0 +1,254 @@
+"""Random orders of label operations, backups and restores, compared with a reference model."""
+
+import contextlib
+import copy
+import itertools
+import random
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+import numpy as np
+import pytest
+
+from benchmarks.support.queues import queue_assignments
+from fedlabel.errors import ConflictError, UnavailableError
+from fedlabel.operations.backup.bulk_writes import delete_prefix
+from fedlabel.operations.backup.store import restore_store
+from fedlabel.services.site.labels import imports, log
+from fedlabel.services.site.labels.assignments import iterate_assignments
+from fedlabel.services.site.labels.corrections import Correction, correct_label
+from fedlabel.services.site.labels.events import Assignment, format_assignment_id
+from fedlabel.services.site.labels.tombstones import remove_erased_bodies, write_tombstones
+from fedlabel.services.site.queue.labeling import LabelingQueue
+from fedlabel.services.site.queue.picks import cancel_unanswered_picks
+from fedlabel.services.web.fencing import FencedStore
+from fedlabel.storage.pool.interface import Frame
+from fedlabel.storage.store.interface import iterate_items
+from tests.support.labels import publish_version
+from tests.support.store import FailingStore
+
+STEP_COUNT = 60
+EXPERTS = "x", "y"
+
+
+class Answer(NamedTuple):
+    """An operator's answer outranks an expert's, and otherwise the later one wins."""
+
+    is_operator: bool
+    time: float
+    label: int
+
+
+@dataclass
+class Unit:
+    states: set = field(default_factory=set)
+    versions: dict = field(default_factory=dict)
+    """By `Answer`: the first model version, or `None`."""
+    expert: str | None = None
+
+    def get_state(self):
+        states = self.states | ({"labeled"} if self.versions else set())
+        order = "erased", "labeled", "cancelled", "claimed", "queued"
+        return next(state for state in order if state in states)
+
+    def describe(self):
+        if (state := self.get_state()) != "labeled":
+            return state, min(filter(None, self.versions.values()), default=None)
+        answers = sorted(self.versions)
+        shown = [
+            old for old, new in itertools.pairwise(answers) if new.is_operator or self.versions[old]
+        ]
+        return [(answer.label, self.versions[answer]) for answer in (*shown, answers[-1])]
+
+
+def merge_models(target, source):
+    for key, unit in source.items():
+        merged = target.setdefault(key, Unit())
+        merged.states |= unit.states
+        for answer, version in unit.versions.items():
+            known = filter(None, [version, merged.versions.get(answer)])
+            merged.versions[answer] = min(known, default=None)
+    for unit in target.values():
+        unit.states.add("cancelled")
+
+
+def create_frame(unit):
+    return Frame(unit, f"frame<{unit}>", np.full(4, unit + 0.123, np.float32))
+
+
+async def describe_store(store):
+    return {
+        item.frame.unit: [(x.label, x.first_model_version) for x in item.list_answers()]
+        if item.state == "labeled"
+        else (item.state, item.first_model_version)
+        async for item in iterate_assignments(store, "")
+    }
+
+
+async def list_items(store):
+    return [item async for item in iterate_items(store, "")]
+
+
+class Site:
+    """Each operation runs on one of two servers, and updates the model."""
+
+    def __init__(self, seed):
+        self.random, self.store = random.Random(seed), FailingStore()
+        self.model, self.backups, self.cutoff_time = {}, [], 0
+        self.time, self.units = 0, itertools.count(1)
+        self.start_servers()
+
+    def start_servers(self):
+        stores = FencedStore(self.store), FencedStore(self.store)
+        self.servers = [(store, LabelingQueue(store)) for store in stores]
+
+    def choose_units(self, count, *states):
+        keys = [key for key, unit in self.model.items() if unit.get_state() in states]
+        return self.random.sample(keys, min(count, len(keys)))
+
+    def add_answer(self, key, is_operator, label):
+        self.model[key].versions[Answer(is_operator, self.time, label)] = None
+
+    def get_answer(self, key):
+        return max(self.model[key].versions)
+
+    @contextlib.contextmanager
+    def fail_sometimes(self):
+        if self.random.random() < 0.3:
+            self.store.write_count = self.random.randrange(8)
+        with contextlib.suppress(UnavailableError):
+            yield
+        self.store.write_count = FailingStore.write_count
+
+    async def pick_frames(self, store, _):
+        keys = list(itertools.islice(self.units, 3))
+        picks = [Assignment(format_assignment_id(x), create_frame(x), "queued", 0, 0) for x in keys]
+        await queue_assignments(store, picks)
+        self.model |= {key: Unit({"queued"}) for key in keys}
+
+    async def claim_and_answer(self, _, queue):
+        expert, label = self.random.choice(EXPERTS), self.random.randrange(3)
+        own = [x for x in self.choose_units(99, "claimed") if self.model[x].expert == expert]
+        expected = own or sorted(self.choose_units(999, "queued"))[:1]
+        claim = await queue.claim(expert, self.time)
+        assert ([claim.frame.unit] if claim else []) == expected
+        for key in expected:
+            self.model[key].states.add("claimed")
+            self.model[key].expert = expert
+            if self.random.random() < 0.7:
+                await self.random.choice(self.servers)[1].save_label(
+                    claim.assignment_id, expert, label
+                )
+                self.add_answer(key, False, label)
+
+    async def replace_answer(self, _, queue):
+        for key in self.choose_units(2, "labeled"):
+            old, expert = self.get_answer(key), self.model[key].expert
+            if expert:
+                is_allowed = not old.is_operator and old.time > self.cutoff_time
+                with contextlib.nullcontext() if is_allowed else pytest.raises(ConflictError):
+                    arguments = format_assignment_id(key), expert, (old.label + 1) % 3
+                    await queue.save_label(*arguments, replace=True, now=self.time)
+                    self.add_answer(key, False, arguments[2])
+
+    def create_corrections(self, count):
+        return [
+            Correction(
+                format_assignment_id(key), (self.get_answer(key).label + 1) % 3, "", self.time
+            )
+            for key in self.choose_units(count, "labeled")
+        ]
+
+    async def correct_answer(self, store, _):
+        for correction in self.create_corrections(1):
+            await correct_label(store, correction._replace(operator="operator"))
+            self.add_answer(int(correction.assignment_id, 16), True, correction.label)
+
+    async def import_labels(self, _, queue):
+        keys = [
+            *itertools.islice(self.units, 2),
+            *self.choose_units(2, "queued", "claimed", "erased"),
+        ]
+        rows, corrections = [(create_frame(x), x % 3) for x in keys], self.create_corrections(2)
+        with self.fail_sometimes():
+            await queue.import_labels(rows, corrections)
+            for key in keys:
+                if self.model.setdefault(key, Unit({"queued"})).get_state() != "erased":
+                    self.model[key].versions[Answer(True, 0, key % 3)] = None
+            for correction in corrections:
+                self.add_answer(int(correction.assignment_id, 16), True, correction.label)
+
+    async def cancel_picks(self, store, _):
+        await cancel_unanswered_picks(store)
+        for unit in self.model.values():
+            unit.states.add("cancelled")
+
+    async def erase_unit(self, store, queue):
+        for key in self.choose_units(1, "queued", "claimed", "cancelled", "labeled"):
+            await write_tombstones(store, [key])
+            await queue.importer.wait_until_idle()
+            await remove_erased_bodies(store, [key])
+            self.model[key].states.add("erased")
+
+    async def publish_labels(self, store, _):
+        await publish_version(store, self.time)
+        self.cutoff_time = self.time
+        for key in self.choose_units(999, "labeled"):
+            versions, answer = self.model[key].versions, self.get_answer(key)
+            versions[answer] = versions[answer] or self.time
+
+    async def close_epochs(self, store, _):
+        await log.close_epochs(store)
+
+    async def back_up(self, *_):
+        self.backups.append((await list_items(self.store), copy.deepcopy(self.model)))
+
+    async def restore_backup(self, *_):
+        if self.backups:
+            if self.random.random() < 0.5:
+                await delete_prefix(self.store, "")
+                self.model = {}
+            items, model = self.random.choice(self.backups)
+            with self.fail_sometimes():
+                await restore_store(self.store, items, pool_sequence=1)
+            await restore_store(self.store, items, pool_sequence=1)
+            merge_models(self.model, model)
+            self.cutoff_time = self.time
+            self.start_servers()
+
+
+async def check_store(store, model):
+    assert await describe_store(store) == {key: unit.describe() for key, unit in model.items()}
+    states = [unit.get_state() for unit in model.values()]
+    labeled = [unit for unit in model.values() if unit.get_state() == "labeled"]
+    counts = await LabelingQueue(store).get_counts()
+    assert (counts.queued_count, counts.labeled_count) == (states.count("queued"), len(labeled))
+    assert counts.unpublished_count == sum(not x.versions[max(x.versions)] for x in labeled)
+    content = b"".join(item.value for item in await list_items(store))
+    for frame in (create_frame(key) for key, unit in model.items() if "erased" in unit.states):
+        assert frame.frame_id.encode() not in content and frame.features.tobytes() not in content
+
+
+@pytest.mark.parametrize("seed", range(20))
+async def test_store_equals_the_model_and_backups_restore_in_any_order(seed, monkeypatch):
+    monkeypatch.setattr(imports, "LOCK_TIMEOUT_SECONDS", 0)
+    monkeypatch.setattr(log, "_MIN_EPOCH_SIZE", 2)
+    monkeypatch.setattr(log, "_LISTING_SIZE", 8)
+    site = Site(seed)
+    operations = [
+        *(site.pick_frames, site.back_up, site.replace_answer) * 2,
+        *(site.claim_and_answer,) * 5,
+        *(site.correct_answer, site.import_labels, site.cancel_picks, site.erase_unit),
+        *(site.publish_labels, site.close_epochs, site.restore_backup),
+    ]
+    for site.time in range(1, STEP_COUNT):
+        await site.random.choice(operations)(*site.random.choice(site.servers))
+        await check_store(site.random.choice(site.servers)[0], site.model)
+    await site.back_up()
+    backups = site.backups[-4:]
+    for _ in range(2):
+        store, expected = FailingStore(), {}
+        for items, model in site.random.sample(backups * 2, 2 * len(backups)):
+            await restore_store(store, items, pool_sequence=1)
+            merge_models(expected, model)
+        await check_store(store, expected)
