@@ -95,7 +95,7 @@ class Site:
     def __init__(self, seed):
         self.random, self.store = random.Random(seed), FailingStore()
         self.model, self.backups, self.cutoff_time = {}, [], 0
-        self.time, self.units = 0, itertools.count(1)
+        self.time, self.units, self.imported_units = 0, itertools.count(1), []
         self.start_servers()
 
     def start_servers(self):
@@ -165,16 +165,24 @@ class Site:
             self.add_answer(int(correction.assignment_id, 16), True, correction.label)
 
     async def import_labels(self, _, queue):
+        lost_units = [key for key in self.imported_units if key not in self.model][:2]
+        self.imported_units += (new_units := list(itertools.islice(self.units, 2)))
         keys = [
-            *itertools.islice(self.units, 2),
-            *self.choose_units(2, "queued", "claimed", "erased"),
+            *new_units,
+            *lost_units,
+            *self.choose_units(2, "queued", "claimed", "cancelled", "erased"),
         ]
-        rows, corrections = [(create_frame(x), x % 3) for x in keys], self.create_corrections(2)
+        rows, corrections = (
+            [(create_frame(x), self.time % 3) for x in keys],
+            self.create_corrections(2),
+        )
         with self.fail_sometimes():
-            await queue.import_labels(rows, corrections)
+            await queue.importer.import_labels(
+                rows, corrections, imports.ImportSource((), time=self.time)
+            )
             for key in keys:
                 if self.model.setdefault(key, Unit({"queued"})).get_state() != "erased":
-                    self.model[key].versions[Answer(True, 0, key % 3)] = None
+                    self.add_answer(key, True, self.time % 3)
             for correction in corrections:
                 self.add_answer(int(correction.assignment_id, 16), True, correction.label)
 

@@ -143,8 +143,8 @@ class ImportApi(SiteApi):
         await services.participant.wait_for_punctual_round()
         await register_import(services, [frame for frame, _ in new_rows])
         ledger = (await services.participant.log.refresh()).ledger
-        accounts, source = ledger.labels, source._replace(reduced_weights=ledger.reduced_weights)
-        now = services.clock()
+        accounts, now = ledger.labels, services.clock()
+        source = source._replace(reduced_weights=ledger.reduced_weights, time=now)
         corrections = [
             Correction(item.assignment_id, label, account.name, now, frame)
             for item, frame, label in changed

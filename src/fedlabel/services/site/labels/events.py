@@ -113,7 +113,7 @@ class Assignment(msgspec.Struct, frozen=True, gc=False):
     is_imported: bool = False
     """An import wrote the last event."""
     changed_at: float = 0.0
-    """The Unix time at which this answer replaced another one."""
+    """The Unix time of the answer, or 0 for an expert's first one."""
     event_id: int = 0
     revision: int = 0
 

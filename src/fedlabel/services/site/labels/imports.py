@@ -99,6 +99,8 @@ class ImportSource(NamedTuple):
     """Returns the drawn units that must get no label by an import."""
     reduced_weights: ReducedWeights = ReducedWeights()
     """Those of the ledger, which outlasts the assignments that a restore has lost."""
+    time: float = 0.0
+    """It orders this import among the answers that a restore merges with it."""
 
 
 class ImportResult(NamedTuple):
@@ -180,11 +182,10 @@ class _ImportPlan:
         if old and (correction := self._corrections.get(unit)):
             return create_correction_event(old, correction)
         frame, label = self._rows[unit]
-        if old is None:
-            assignment_id = format_assignment_id(unit)
-            return Assignment(assignment_id, frame, "labeled", label=label, weight=weight)
+        old = old or Assignment(format_assignment_id(unit), frame, "queued", weight=weight)
+        time = float(self._source.time)
         if old.state in UNANSWERED_STATES:
-            return replace(old, frame=frame, state="labeled", label=label)
+            return replace(old, frame=frame, state="labeled", label=label, changed_at=time)
         if not is_contradicted(old, label, self._source.frame_ids, frame):
             return None
         if old.get_rank() != Rank.EXPERT_ANSWER:
@@ -193,7 +194,7 @@ class _ImportPlan:
                 "answer during the import; repeat the import"
             )
         # The pick was open when the file was checked.
-        correction = Correction(old.assignment_id, label, "import", old.claimed_at or 0, frame)
+        correction = Correction(old.assignment_id, label, "import", time, frame)
         return create_correction_event(old, correction)
 
 
