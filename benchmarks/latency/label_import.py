@@ -69,7 +69,7 @@ def measure_imports(cluster: LocalCluster, kinds: list[str], queued_count: int) 
     assert labeled_count == len(labels) + len(files) * ROW_COUNT
     for kind, (start, end) in zip(["idle", *kinds], periods[1:], strict=True):
         saves = [seconds for time, seconds in samples["label_save"] if start < time < end]
-        print_latency(kind, saves, seconds=round(end - start, 2))
+        print_latency(kind, saves, duration_s=round(end - start, 2))
 
 
 def main() -> None:

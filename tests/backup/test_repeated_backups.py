@@ -362,18 +362,7 @@ async def test_backup_needs_no_valid_federation_file(site, tmp_path):
     assert (await create.create_backup(config, tmp_path / "backup")).list_file_names()
 
 
-@pytest.mark.parametrize(
-    "backup_names",
-    [
-        ["newer"],
-        pytest.param(
-            ["older", "newer"],
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="LOSS-40: the frames get sequence 1"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("backup_names", [["newer"], ["older", "newer"], ["older", "", "newer"]])
 async def test_newer_backup_restores_its_frames_after_an_expiry(site, tmp_path, backup_names):
     async with open_worker_pool(site.config, site.store, FEATURE_COUNT) as pool:
         for seed, name in enumerate(["expired", "older", "newer"]):
@@ -383,7 +372,13 @@ async def test_newer_backup_restores_its_frames_after_an_expiry(site, tmp_path, 
     site.delete_segments(site.list_stored_names())
     site.store = SnapshotStore()
     for name in backup_names:
-        await restore.restore_site(site.config, tmp_path / name)
+        if name:
+            await restore.restore_site(site.config, tmp_path / name)
+        else:  # The site runs a round, and loses its store again.
+            async with open_worker_links(site.config) as links:
+                state = SiteState(PublicState(next_index=1))
+                await LedgerReplicator(site.store, links).replicate_ledger(state, None)
+            site.store = SnapshotStore()
     manifest, live_count = await site.read_manifest(), 0
     async with open_worker_links(site.config) as links:
         for name, workers in manifest.locate_files().items():

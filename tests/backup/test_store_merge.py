@@ -10,12 +10,12 @@ from msgspec.structs import replace
 from fedlabel.core import codec
 from fedlabel.core.mechanisms.sums import LabelQuery
 from fedlabel.errors import UnavailableError
-from fedlabel.operations.backup.merge import VERSION_VECTOR_KEY
 from fedlabel.operations.backup.store import restore_store
 from fedlabel.services.protocol.models import Approval, ModelRegistry
 from fedlabel.services.site.evaluation.held_out import HeldOutSet, read_held_out, write_held_out
 from fedlabel.services.site.labels.assignments import iterate_assignments, list_recent_labels
 from fedlabel.services.site.labels.corrections import Correction, correct_label
+from fedlabel.services.site.labels.guards import GENERATION_KEY
 from fedlabel.services.site.labels.pages import PAGE_SUFFIX
 from fedlabel.services.site.state import open_site_log
 from fedlabel.storage.pool.interface import Frame
@@ -37,6 +37,7 @@ async def read_restored_content(store):
     state = await open_site_log(store).refresh()
     values = {item.key: item.value async for item in iterate_items(store, "labeling/")}
     values = {key: value for key, value in values.items() if not key.endswith(PAGE_SUFFIX)}
+    del values[GENERATION_KEY]
     # Each attempt gives its cancellations new ids.
     items = [replace(item, event_id=0, revision=0) async for item in iterate_assignments(store, "")]
     return values, codec.encode(items), state.restore.labels, codec.encode(state.ledger)
@@ -108,18 +109,30 @@ NO_VECTOR_XFAIL = pytest.mark.xfail(
 )
 
 
-@pytest.mark.parametrize("has_version_vector", [True, pytest.param(False, marks=NO_VECTOR_XFAIL)])
-async def test_older_backup_over_a_restored_store_keeps_the_newer_test_file(has_version_vector):
-    """Release 0.3.0 stored neither a test file's write time nor a restore's version vector."""
+@pytest.mark.parametrize("is_restore_old", [False, pytest.param(True, marks=NO_VECTOR_XFAIL)])
+async def test_older_backup_over_a_restored_store_keeps_the_newer_test_file(is_restore_old):
+    """Release 0.3.0 stored no write time of a test file, and its restore left it without one."""
     (_, observer, site, _), backups = await start_alliance(), []
     for row_count in 1, 2:
         await write_test_file(site.store, row_count, written_at=0.0)
         backups.append(await create_backup(site))
     await restore_backup(site, backups[1])
     await observer.run_rounds(1)
-    if not has_version_vector:
-        await site.store.commit({}, {VERSION_VECTOR_KEY: None})
+    if is_restore_old:
+        await write_test_file(site.store, 2, written_at=0.0)
+        await site.store.commit({}, {GENERATION_KEY: codec.encode(1)})
     await restore_backup(site, backups[0], is_store_lost=False)
+    assert len((await read_held_out(site.store)).units) == 2
+
+
+@pytest.mark.parametrize("order", [(0, 1), (1, 0)])
+async def test_undated_test_files_restore_in_any_order(order):
+    (_, _, site, _), backups = await start_alliance(), []
+    for row_count in 1, 2:
+        await write_test_file(site.store, row_count, written_at=0.0)
+        backups.append(await create_backup(site))
+    for index in order:
+        await restore_backup(site, backups[index], is_store_lost=index == order[0])
     assert len((await read_held_out(site.store)).units) == 2
 
 

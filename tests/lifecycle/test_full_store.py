@@ -14,7 +14,10 @@ LABEL_COUNT = 24_000
 
 def test_import_into_a_full_store_keeps_no_label(stopped_cluster, tmp_path, monkeypatch):
     cluster, path = stopped_cluster, tmp_path / "labels.parquet"
-    pyarrow.parquet.write_table(create_labeled_table(LABEL_COUNT, seed=0), path)
+    # etcd notices its size after 1,000 writes, so the import needs more pages than that.
+    uris = [f"{index:02000d}" for index in range(LABEL_COUNT)]
+    table = create_labeled_table(LABEL_COUNT, seed=0).append_column("image_uri", [uris])
+    pyarrow.parquet.write_table(table, path)
     monkeypatch.setenv(QUOTA_VARIABLE, str(2 * 2**20))
     cluster.start(cluster.find_nodes(site="site_0"))
     site = cluster.description.get_site("site_0")

@@ -166,7 +166,7 @@ async def test_expired_frames_are_deleted_and_stay_duplicates():
     assert sum(segment.row_count for segment in pool.segments) == 1000
     assert await pool.count_units(PoolView(3, 3)) == 1000
     assert pool.ingest(create_batch(FEATURES[:2], ["new", "ids"])).duplicate_count == 2
-    assert pool.ingest(create_batch(FEATURES[:2] + 1, [0, 1])).duplicate_count == 2
+    assert pool.ingest(create_batch(FEATURES[:2] + 1, [0, 1])).rejected_count == 2
     assert await pool.get_sequence() == 3
 
 

@@ -30,7 +30,9 @@ async def test_duplicates_are_found_across_shards_and_servers(site: WorkerSite) 
     same_ids = dataclasses.replace(other, frame_ids=batch.frame_ids)
     same_vectors = dataclasses.replace(other, features=batch.features)
     result = await site.pools[1].ingest([batch, same_ids, same_vectors])
-    assert (result.accepted_count, result.duplicate_count) == (0, 3 * len(batch))
+    assert (result.accepted_count, result.duplicate_count) == (0, 2 * len(batch))
+    assert (result.rejected_count, result.rejections[1].row) == (len(batch), 2)
+    assert result.rejections[1].frame_id == batch.frame_ids[1].as_py()
     assert await site.pools[0].get_sequence() == 1
 
 

@@ -103,8 +103,9 @@ class TableUploader(Uploader):
         except InvalidInputError:
             return None
         result = msgspec.convert(reply, IngestResult)
-        if result.rejected_count:  # The site has another version of the reader.
-            self.total += IngestResult(result.accepted_count)
+        if result.rejected_count:
+            # An id is in use, or the site has another reader. The repeat reports duplicates.
+            self.total += IngestResult(result.accepted_count, -result.accepted_count)
             return None
         return result + IngestResult(rejected_count=omitted_count)
 

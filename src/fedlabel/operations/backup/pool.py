@@ -141,12 +141,17 @@ class PoolRebuilder:
             is_obsolete = parse_file_name(name).pool_id in backup.obsolete_pool_ids
             files.append((is_obsolete, segment.min_sequence, name))
         max_sequence = max(backup.sequence, used_sequence, OLDEST_SEQUENCE)
+        # An upload that follows a shared sequence has spent no more than that sequence's units.
+        is_shared = OLDEST_SEQUENCE < backup.min_sequence <= backup.shared_sequence
+        oldest_sequence = backup.min_sequence if is_shared else OLDEST_SEQUENCE
         for is_obsolete, _, name in sorted(files):
             segment = await sources.read_segment(name)
             rows, expired = copier.select_new_rows(segment.get_rows()), segment.expired
             if is_obsolete:  # Its successor may have given the same sequences to other uploads.
-                oldest = np.minimum(rows.sequences, OLDEST_SEQUENCE)
-                rows = rows._replace(sequences=oldest, unit_sequences=oldest)
+                rows = rows._replace(
+                    sequences=np.minimum(rows.sequences, oldest_sequence),
+                    unit_sequences=np.minimum(rows.unit_sequences, oldest_sequence),
+                )
                 expired = ExpiredUnits(
                     expired.units, np.minimum(expired.sequences, OLDEST_SEQUENCE)
                 )

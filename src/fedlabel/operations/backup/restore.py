@@ -112,8 +112,10 @@ async def restore_site(
             _check_workers_intact(links.list_worker_names(), sources.holders, base)
         elif replica:  # Workers that may have been rolled back cannot attest the head of the log.
             replica = replace(replica, state_digest=b"")
-        if pool_id != base.pool_id:  # An earlier restore has replaced the backup's pool.
-            base = replace(base, obsolete_pool_ids=(*base.obsolete_pool_ids, base.pool_id))
+        if replica and pool_id != base.pool_id:  # A restore has replaced the backup's pool.
+            shared_sequence = min(replica.shared_sequence, base.shared_sequence or base.sequence)
+            pool_ids = *base.obsolete_pool_ids, base.pool_id
+            base = replace(base, obsolete_pool_ids=pool_ids, shared_sequence=shared_sequence)
         hints, now = SegmentStorage(config.data_directory), create_clock(config.clock_file)()
         rebuilder = PoolRebuilder(restore.staging, links, hints)
         await _record_staged_pool(store, (await rebuilder.manifests.read()).pool_id)
@@ -248,6 +250,7 @@ async def _rebuild_pool(
         obsolete_pool_ids=tuple(sorted(pool_ids.union(base.obsolete_pool_ids))),
         suspended_at=None,
         erasure_count=0,
+        shared_sequence=base.shared_sequence if base.obsolete_pool_ids else base.sequence,
     )
     copier = await rebuilder.upload_backup(restored, sources)
     sequence, expected_counts = (

@@ -2,6 +2,7 @@
 
 import functools
 import secrets
+import time
 from collections.abc import Iterable, Mapping
 
 import numpy as np
@@ -13,7 +14,7 @@ from fedlabel.core.federation import Federation
 from fedlabel.core.state import PublicState
 from fedlabel.errors import InvalidInputError
 from fedlabel.operations.backup.bulk_writes import write_in_batches
-from fedlabel.operations.backup.merge import VERSION_VECTOR_KEY, StoreMerger, WriteHistory
+from fedlabel.operations.backup.merge import merge_records
 from fedlabel.operations.backup.unreadable import UnreadableRecords
 from fedlabel.operations.migration.assignments import convert_assignments
 from fedlabel.operations.migration.stores import migrate_site_store
@@ -46,14 +47,7 @@ from fedlabel.storage.store.log import HEAD_KEY
 from fedlabel.storage.store.memory import MemoryStore
 
 _ROOT_KEYS = (HEAD_KEY, MANIFEST_KEY, REVISION_KEY)
-_FINAL_KEYS = (
-    *_ROOT_KEYS,
-    label_log.HEAD_KEY,
-    CUTOFF_KEY,
-    REGRESSION_KEY,
-    GENERATION_KEY,
-    VERSION_VECTOR_KEY,
-)
+_FINAL_KEYS = (*_ROOT_KEYS, label_log.HEAD_KEY, CUTOFF_KEY, REGRESSION_KEY, GENERATION_KEY)
 _RESTORE_MARKER = codec.encode(0)
 """The value of `REGRESSION_KEY` from the first write of a restore to its last."""
 _NO_POOL = Manifest("", ())
@@ -107,14 +101,10 @@ class StagedRestore:
         skips_unreadable_labels: bool = False,
     ) -> None:
         self.unreadable = UnreadableRecords(skips_unreadable_labels)
-        backup_items, current_items = list(backup_items), list(current_items)
+        current_items = list(current_items)
         self.staging, self.other = MemoryStore(backup_items), MemoryStore(current_items)
         self.keeps_current = False
         self._current_values = {item.key: item.value for item in current_items}
-        self._staged_history, self._other_history = WriteHistory(backup_items), WriteHistory(())
-        with self.unreadable.skip_record(VERSION_VECTOR_KEY):
-            self._other_history = WriteHistory(current_items)
-        self.last_generation = max(self._staged_history.generation, self._other_history.generation)
         self._merged_units = np.zeros(0, np.uint64)
         """Those whose last event the staged copy lacked."""
         self._conversion: ClassConversion | None = None
@@ -144,7 +134,7 @@ class StagedRestore:
         with skip_record("the order of the classes"):
             await self._merge_classes(former_class_names)
         await self._merge_events(skip_record)
-        await self._create_merger().merge_records(self.unreadable)
+        await merge_records(self.staging, self.other, self.unreadable)
         return manifest
 
     async def _merge_events(self, skip_record: ErrorScope) -> None:
@@ -178,9 +168,6 @@ class StagedRestore:
             await conversion.convert_store(self.other)
             self._conversion = conversion
 
-    def _create_merger(self) -> StoreMerger:
-        return StoreMerger(self.staging, self._staged_history, self.other, self._other_history)
-
     async def _select_newer_log(self, backup: Manifest) -> Manifest:
         """Stage the current content if it continues the backup. Return the staged manifest."""
         await migrate_site_store(self.staging)
@@ -196,10 +183,6 @@ class StagedRestore:
             min_entry_count = await _count_entries(self.staging)
             if is_related and await _count_entries(self.other) >= min_entry_count:
                 self.staging, self.other, self.keeps_current = self.other, self.staging, True
-                self._staged_history, self._other_history = (
-                    self._other_history,
-                    self._staged_history,
-                )
                 await self.staging.commit({}, {MANIFEST_KEY: None, REVISION_KEY: None})
                 return current
         return backup
@@ -227,9 +210,7 @@ class StagedRestore:
         )
         # The cutoff keeps experts from replacing a label that a lost round may have used.
         await log.append(state, record, writes={REGRESSION_KEY: None, CUTOFF_KEY: b""})
-        vector = self._staged_history.encode_merged_vector(self._other_history)
-        timeline = secrets.token_bytes(8)
-        await self.staging.commit({}, {VERSION_VECTOR_KEY: vector, label_log.HEAD_KEY: timeline})
+        await self.staging.commit({}, {label_log.HEAD_KEY: secrets.token_bytes(8)})
         # In the order of their revisions, the chunks of a value precede the reference to them.
         items = [item async for item in iterate_items(self.staging, "")]
         staged = {item.key: item.value for item in sorted(items, key=lambda item: item.revision)}
@@ -293,5 +274,5 @@ async def restore_store(
     await restore.select_newer_copy(_NO_POOL, former_class_names={})
     if membership:
         await restore.mark_departure(*membership)
-    await restore.staging.commit({}, {GENERATION_KEY: codec.encode(restore.last_generation + 1)})
+    await restore.staging.commit({}, {GENERATION_KEY: codec.encode(time.time_ns())})
     await restore.write_store(store, pool_sequence, replica, accepts_uploads)

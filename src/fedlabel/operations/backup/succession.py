@@ -7,7 +7,6 @@ import numpy as np
 
 from fedlabel.errors import ConflictError, NotFoundError
 from fedlabel.operations.backup.archive import Snapshot
-from fedlabel.operations.backup.merge import WriteHistory
 from fedlabel.operations.migration.stores import migrate_site_store
 from fedlabel.services.site.labels.events import Rank
 from fedlabel.services.site.labels.index import find_last_rows
@@ -44,7 +43,7 @@ async def check_store_succession(
 
 def _has_lower_revision(old_items: Sequence[Item], new_items: Sequence[Item]) -> bool:
     """Pages are left out, because archiving resets their revisions."""
-    old_revisions = WriteHistory(old_items).revisions
+    old_revisions = {item.key: item.revision for item in old_items}
     return any(
         item.revision < old_revisions.get(item.key, 0)
         for item in new_items

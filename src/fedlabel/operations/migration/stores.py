@@ -12,6 +12,7 @@ from fedlabel.errors import UnavailableError
 from fedlabel.operations.migration import format_1, format_3, labeling
 from fedlabel.operations.migration.accounts import link_accounts
 from fedlabel.operations.migration.assignments import convert_assignments
+from fedlabel.operations.migration.held_out import date_test_file
 from fedlabel.operations.migration.old_log import find_old_log, read_value
 from fedlabel.operations.migration.states import convert_public_state, convert_site_state
 from fedlabel.services.coordinator.driver import open_alliance_log
@@ -57,5 +58,6 @@ async def migrate_site_store(store: Store, site_name: str | None = None) -> None
         # The next index, so that an old snapshot at the head is deleted with its frames.
         await log.initialize(state, found.record_count + 1, [], found.head_revision, writes)
     await convert_assignments(store)  # Before its first round, a site has no log.
+    await date_test_file(store)
     await log.delete_compacted()
     await labeling.delete_obsolete_keys(store)

@@ -120,6 +120,7 @@ class LedgerReplicator:
             pool_id=manifest.pool_id,
             sequence=manifest.sequence,
             fingerprint_counts=manifest.count_fingerprints(),
+            shared_sequence=manifest.shared_sequence,
             are_uploads_suspended=manifest.suspended_at is not None,
         )
         self._latest = max(replica, self._latest, key=lambda item: item.position)

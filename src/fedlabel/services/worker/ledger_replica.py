@@ -51,6 +51,8 @@ class LedgerReplica(msgspec.Struct, frozen=True):
     """`ledger` has an account for every label that the open round can use."""
     are_uploads_suspended: bool = False
     """An earlier restore may have lost uploads, which `fingerprint_counts` then omits."""
+    shared_sequence: int = 0
+    """That of the pool's manifest."""
 
     def extract_changes(self, base: "LedgerReplica") -> "LedgerReplica":
         new, old = self.ledger, base.ledger

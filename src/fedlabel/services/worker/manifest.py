@@ -88,6 +88,8 @@ class Manifest(msgspec.Struct, frozen=True):
     """Fences uploads that were prepared before an erasure."""
     staged_pool_ids: tuple[str, ...] = ()
     """Pools that a restore began to write, and did not commit. Their files are copies."""
+    shared_sequence: int = 0
+    """The obsolete pools gave the sequences up to it to the same uploads. It is 0 if unknown."""
 
     def describe_suspension(self) -> str | None:
         if self.suspended_at is None:

@@ -56,13 +56,14 @@ class MemoryPool:
         accepted = upload.accept_rows(result, self._sequence + 1)
         segment = dict(upload.serialize_rows(accepted)).get(0)
         if segment is None:
-            return batch.create_result(0)
+            return batch.create_result(0, accepted.conflict_indices)
         self._sequence += 1
         self.segments = [*self.segments, segment]
         # In memory, a merge costs less than scanning many segments.
         while indices := select_merge([item.byte_count for item in self.segments], 4, 2):
             self._merge_segments([self.segments[index] for index in indices])
-        return batch.create_result(len(accepted.list_live_indices(self._min_sequence)))
+        live_indices = accepted.list_live_indices(self._min_sequence)
+        return batch.create_result(len(live_indices), accepted.conflict_indices)
 
     async def get_sequence(self) -> int:
         return self._sequence

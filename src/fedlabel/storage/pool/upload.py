@@ -88,6 +88,8 @@ class AcceptedRows(NamedTuple):
     unit_sequences: np.ndarray
     fingerprints: np.ndarray
     """Sorted."""
+    conflict_indices: np.ndarray
+    """The other rows whose id belongs to a frame with other features, in order."""
 
     def list_live_indices(self, min_sequence: int) -> np.ndarray:
         """Omit the rows of units below `min_sequence`, which the next compaction deletes."""
@@ -103,7 +105,7 @@ def concatenate_results(results: Sequence[ProbeResult]) -> ProbeResult:
 
 
 class Upload:
-    """A hashed batch. A row is a duplicate if its id or vector is stored or in an earlier row.
+    """A hashed batch. A row is dropped if its id or vector is stored or in an earlier row.
 
     So is every row of the sorted `erased_units`. A row whose id is in `index` belongs to the unit
     that it has there, and one with only its vector in `index` is a duplicate.
@@ -158,16 +160,19 @@ class Upload:
     def accept_rows(self, result: ProbeResult, sequence: int) -> AcceptedRows:
         """`result` answers `probe`, against all uploads before `sequence`."""
         fingerprints, indices = self._fingerprints, self._units.stable_order
-        added = fingerprints.values
+        added, conflicts = fingerprints.values, indices[:0]
         has_exclusions = len(self._erased_indices) or len(self._dropped_rows)
         if result.is_known.any() or fingerprints.is_repeat.any() or has_exclusions:
             is_duplicate = result.is_known[fingerprints.inverse] | fingerprints.is_repeat
-            is_accepted = ~np.logical_or(*is_duplicate.reshape(2, len(self._batch)))
-            is_accepted[self._dropped_rows] = False
+            has_old_id, has_old_vector = is_duplicate.reshape(2, len(self._batch))
+            has_old_vector[self._dropped_rows] = True
+            is_accepted = ~(has_old_id | has_old_vector)
+            has_erased_unit = np.isin(self._units.inverse, self._erased_indices)
+            conflicts = np.flatnonzero(has_old_id & ~(has_old_vector | has_erased_unit))
             is_added = np.zeros(len(added), bool)
             is_added[fingerprints.inverse[np.tile(is_accepted, 2)]] = True
             # The fingerprints of these rows are stored, so that they cannot return in another unit.
-            is_erased = is_accepted & np.isin(self._units.inverse, self._erased_indices)
+            is_erased = is_accepted & has_erased_unit
             is_accepted &= ~is_erased
             added, indices = added[is_added], indices[is_accepted[indices]]
             if is_erased.any():
@@ -175,7 +180,8 @@ class Upload:
                 added = np.sort(np.concatenate([added, hash_tombstones(erased)]))
         stored = result.unit_sequences[self._units.inverse[indices]]
         unit_sequences = np.where(stored, stored, np.uint32(sequence))
-        return AcceptedRows(sequence, indices, self._row_units[indices], unit_sequences, added)
+        units = self._row_units[indices]
+        return AcceptedRows(sequence, indices, units, unit_sequences, added, conflicts)
 
     def serialize_rows(self, accepted: AcceptedRows) -> Iterator[tuple[int, Segment]]:
         """Yield each shard that gains rows or fingerprints, with its new segment."""

@@ -30,6 +30,7 @@ _MAX_REPORTED_COLUMNS = 100
 _FRAME_COLUMNS = ("frame_id", *OPTIONAL_COLUMNS)
 RESERVED_COLUMNS = frozenset({*_FRAME_COLUMNS, "features", "label"})
 _SUMMARY_ROW_NAMES = ("Total", "TOTAL", "Grand Total", "Sum", "Average")
+_NO_INDICES = np.zeros(0, np.int64)
 _BATCH_VALUE_COUNT = 1 << 23
 
 
@@ -113,13 +114,25 @@ class FrameBatch:
         pq.write_table(pa.table(columns), file, use_dictionary=False, write_page_checksum=True)
         return file.getvalue()
 
-    def create_result(self, accepted_count: int) -> IngestResult:
-        """Return the outcome of ingesting this batch. Valid rows not accepted are duplicates."""
+    def create_result(
+        self, accepted_count: int, conflict_indices: np.ndarray = _NO_INDICES
+    ) -> IngestResult:
+        """Return the outcome of ingesting this batch. Any other valid row is a duplicate."""
+        numbers = self.row_numbers
+        conflicts = (
+            RejectedRow(
+                index + 1 if numbers is None else int(numbers[index]),
+                self.frame_ids[index].as_py(),
+                "another frame, with other features, already has this frame_id",
+            )
+            for index in conflict_indices[:MAX_REPORTED_REJECTIONS].tolist()
+        )
+        rejections = sorted([*self.rejections, *conflicts], key=lambda item: item.row)
         return IngestResult(
             accepted_count,
-            len(self) - accepted_count,
-            self.rejected_count,
-            self.rejections,
+            len(self) - accepted_count - len(conflict_indices),
+            self.rejected_count + len(conflict_indices),
+            tuple(rejections[:MAX_REPORTED_REJECTIONS]),
             self.ignored_columns,
             len(self) if self.group_ids is None else self.group_ids.null_count,
         )

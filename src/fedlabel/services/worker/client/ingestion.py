@@ -124,11 +124,15 @@ def _split_probe(probe: Probe, part_count: int) -> list[Probe]:
     return list(map(Probe, fingerprints, units))
 
 
-def _split_result(batches: Sequence[FrameBatch], indices: np.ndarray) -> list[IngestResult]:
-    """`indices` are the accepted rows of the concatenation of `batches`."""
-    ends = np.cumsum([len(batch) for batch in batches])
-    counts = np.bincount(np.searchsorted(ends, indices, "right"), minlength=len(batches))
-    return list(map(FrameBatch.create_result, batches, counts.tolist()))
+def _split_result(
+    batches: Sequence[FrameBatch], accepted: AcceptedRows, min_sequence: int
+) -> list[IngestResult]:
+    """`accepted` is for the concatenation of `batches`."""
+    starts, conflicts = np.cumsum([0, *map(len, batches)]), accepted.conflict_indices
+    positions = starts[1:].searchsorted(accepted.list_live_indices(min_sequence), "right")
+    counts = np.bincount(positions, minlength=len(batches)).tolist()
+    parts = np.split(conflicts, conflicts.searchsorted(starts[1:-1]))
+    return list(map(FrameBatch.create_result, batches, counts, map(np.subtract, parts, starts)))
 
 
 class Ingestor:
@@ -288,7 +292,7 @@ class Ingestor:
             await predecessor.is_finished.wait()
             if not predecessor.is_committed:
                 return None
-        results = _split_result(batches, accepted.list_live_indices(manifest.min_sequence))
+        results = _split_result(batches, accepted, manifest.min_sequence)
         attachment = functools.partial(attach, results) if attach else None
         if written and not await self._commit_segments(
             manifest, accepted.sequence, written, precondition, attachment
