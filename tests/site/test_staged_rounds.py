@@ -2,26 +2,33 @@
 
 import asyncio
 from collections import defaultdict
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 
-from fedlabel.core.federation import TimingSettings
+from fedlabel.core.federation import Shift, TimingSettings
 from fedlabel.core.mechanisms.draw import DrawQuery
 from fedlabel.core.mechanisms.sums import LabelQuery
 from fedlabel.errors import UnavailableError
 from fedlabel.services.coordinator.scheduler import Scheduler
+from fedlabel.services.site import label_sums
 from fedlabel.services.site.labels.events import format_assignment_id
+from fedlabel.services.site.labels.tombstones import write_tombstones
 from fedlabel.storage.node.resources import CpuMonitor
 from fedlabel.tools.faults.schedules.virtual_time import VirtualTimeLoop
 from tests.support.protocol import (
     MIDNIGHT,
+    SITE_NAMES,
     InterceptedAlliance,
     create_alliance,
+    create_member,
     has_query,
     import_units,
     label_queue,
     list_assignments,
+    list_contributions,
+    read_site_records,
 )
 
 TIMING = TimingSettings()
@@ -65,9 +72,9 @@ def run(monkeypatch):
 
 async def create_staged_alliance():
     """Return an alliance whose next round trains and draws, with all slots taken."""
-    alliance = create_alliance(frame_count=3000, daily_label_budget=2000)
-    members = [replace(member, hourly_label_capacity=200) for member in alliance.federation.members]
-    alliance.federation = replace(alliance.federation, timing=TIMING, members=tuple(members))
+    team = {"shifts": (Shift(0, 24, 2),), "hourly_label_capacity": 400}
+    alliance = create_alliance(tuple(create_member(name, **team) for name in SITE_NAMES), 3000)
+    alliance.federation = replace(alliance.federation, timing=TIMING)
     await alliance.run_round()
     for _ in range(2):
         await alliance.finish_queues()
@@ -214,6 +221,38 @@ def test_server_that_must_catch_up_hides_how_long_that_takes(run, query_type):
         assert max(max(row) / min(row) for row in zip(*seconds.values(), strict=True)) < 1.06
 
     run(check_round())
+
+
+@pytest.mark.parametrize("is_erased", [False, True])
+def test_only_changed_labels_are_summed_after_the_tick(run, monkeypatch, is_erased):
+    """An erasure just before the tick removes its label from the staged sum."""
+    late_counts, sum_labels = [], label_sums.sum_labels
+
+    async def run_round(is_staged):
+        alliance = await create_staged_alliance()
+        site, tick = alliance.sites["a"], alliance.next_tick
+        await import_units(site, range(1, 5001))
+
+        def count_labels(public, query, labels, features):
+            late_counts.extend([len(features)] * (alliance.time >= tick))
+            return sum_labels(public, query, labels, features)
+
+        monkeypatch.setattr(label_sums, "sum_labels", count_labels)
+        if not is_staged:
+            monkeypatch.setattr(label_sums.LabelReader, "stage_sum", mock.AsyncMock())
+        round_task = asyncio.create_task(alliance.run_scheduled_round())
+        await asyncio.sleep(0)
+        await alliance.sleep_until(tick - 0.01)
+        await write_tombstones(site.store, [7] * is_erased)
+        await round_task
+        contributions = list_contributions(await read_site_records(site), LabelQuery)
+        return [paid for paid in contributions if paid.new_labels][-1]
+
+    staged = run(run_round(True))
+    assert sorted(late_counts[:3]) == [0, 0, is_erased * 1023]  # An import adds further steps.
+    expected = run(run_round(False))
+    assert (7 in staged.units) != is_erased and staged.units.tolist() == expected.units.tolist()
+    assert staged.charges == pytest.approx(expected.charges, rel=0.01)
 
 
 def test_draw_omits_a_unit_that_was_imported_after_the_tails_were_listed(run):
