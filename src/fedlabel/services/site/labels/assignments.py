@@ -244,7 +244,7 @@ async def read_for_update(
 
     A repeated write commits them too, because rollback detection covers only a replica's commits.
     """
-    guards, index = await asyncio.gather(store.get_many(list(WRITE_GUARDS)), read_index(store))
+    guards, index = await store.get_many(list(WRITE_GUARDS)), await read_index(store)
     check_guards(*guards)
     expected = index.get_guards() | WRITE_GUARDS
     for assignment in await read_units(store, parse_units([assignment_id]), index):
