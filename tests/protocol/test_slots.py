@@ -15,7 +15,7 @@ from fedlabel.core.mechanisms.draw import DrawQuery
 from fedlabel.errors import EarlyClaimError
 from fedlabel.learning.calendars import get_frame_seconds
 from fedlabel.operations.backup.bulk_writes import delete_prefix
-from fedlabel.services.site import participant
+from fedlabel.services.site import request_timer
 from fedlabel.services.site.queue.picks import cancel_unanswered_picks
 from fedlabel.services.site.slot_queue import Slot, Turns
 from fedlabel.storage.store.archive import ARCHIVED_PREFIX
@@ -239,7 +239,7 @@ async def test_continuous_imports_never_make_a_site_repeat_its_draw(monkeypatch)
             await asyncio.sleep(0.001)
 
     monkeypatch.setattr(reader, "draw_slots", draw_slots := mock.AsyncMock(wraps=reader.draw_slots))
-    monkeypatch.setattr(participant, "wait_for_interval", lambda *_: asyncio.sleep(0.01))
+    monkeypatch.setattr(request_timer, "wait_for_interval", lambda *_: asyncio.sleep(0.01))
     task = asyncio.create_task(import_until_second_draw())
     assert (await alliance.run_next_round()).releases_picks
     task.cancel()

@@ -32,7 +32,7 @@ from tests.support.protocol import (
 )
 
 TIMING = TimingSettings()
-MAX_ROUND_SECONDS = 1.2
+MAX_ROUND_SECONDS = 1.4
 """From the tick, on links without latency."""
 
 
@@ -162,14 +162,14 @@ def test_import_is_acknowledged_before_the_tick_only_if_that_version_includes_it
         import_task = asyncio.create_task(import_label(alliance, tick))
         await alliance.sleep_until(tick - TIMING.lead_seconds)
         await alliance.run_scheduled_round()
-        assert (await import_task < 0) == is_included and await import_task < 1.5
+        assert (await import_task < 0) == is_included and await import_task < 2
         stored = await alliance.sites["a"].queue.get_assignment(format_assignment_id(7))
         assert (stored.first_model_version is not None) == is_included
 
     run(check_round())
 
 
-@pytest.mark.parametrize("failure_seconds", [-8, -0.05, 0.1, 0.45, 0.65])
+@pytest.mark.parametrize("failure_seconds", [-8, -0.05, 0.1, 0.5, 0.8, 1.15])
 def test_other_server_takes_over_within_five_seconds(run, failure_seconds):
     async def check_round():
         alliance = await create_staged_alliance()

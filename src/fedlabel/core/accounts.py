@@ -17,7 +17,9 @@ class _Table(msgspec.Struct, frozen=True):
     def find_rows(self, units: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
         """Return the position of each of `units`, and whether it has a row there."""
         rows = np.searchsorted(self.units, units)
-        return rows, rows != np.searchsorted(self.units, units, side="right")
+        is_found = rows < len(self.units)
+        is_found[is_found] = self.units[rows[is_found]] == units[is_found]
+        return rows, is_found
 
     def get_values(self, column: np.ndarray, units: np.ndarray) -> np.ndarray:
         """Return the value of `column` for each of `units`, or zero if it has no row."""

@@ -207,7 +207,9 @@ class Ledger(msgspec.Struct, frozen=True):
 
     def _exclude_imports(self, labeled_units: np.ndarray) -> "Ledger":
         units = labeled_units[~self.units.get_values(self.units.is_assigned, labeled_units)]
-        return replace(self, imported_units=np.union1d(self.imported_units, units))
+        units = units[~np.isin(units, self.imported_units, assume_unique=True)]
+        rows = self.imported_units.searchsorted(units)
+        return replace(self, imported_units=np.insert(self.imported_units, rows, units))
 
     def _charge_tails(self, public: PublicState, paid: Contribution) -> "Ledger":
         if not len(paid.units):

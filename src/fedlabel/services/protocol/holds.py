@@ -9,6 +9,7 @@ from typing import NamedTuple
 
 from fedlabel.core.entries import Query, Step, list_queries
 from fedlabel.core.federation import TimingSettings
+from fedlabel.core.mechanisms.barrier import BarrierQuery
 from fedlabel.core.mechanisms.draw import DrawQuery
 from fedlabel.core.mechanisms.sums import CohortQuery, LabelQuery, SampleQuery, TailQuery
 from fedlabel.core.messages import Request, StepRequest, VerifyRequest
@@ -18,13 +19,14 @@ MAX_BACKOFF_FACTOR = 8
 
 _STORE_STEP_FACTOR = 4
 """Steps that read labels, and the writes at the end of a round, take longer than the others."""
-_COMPUTING_SECONDS = 0.06
-_STORING_SECONDS = 0.08
+_COMPUTING_SECONDS = 0.08
+_STORING_SECONDS = 0.12
 """Both are for every request. Storing includes the ledger replica and the outbound log."""
 _CATCH_UP_SECONDS = 0.3
 """For a server that did not answer the previous request, and so must read the other's records."""
-_LABEL_RECORD_SECONDS = 0.15
-"""For storing the accounts and charges of a full label file."""
+_LABEL_ACCOUNT_SECONDS = 0.14
+_LABEL_RECORD_SECONDS = 0.32
+"""For computing and for storing the accounts and charges of a full label file."""
 _FRAME_READ_SECONDS = 0.1
 """For the frames of a draw."""
 _POOL_SECONDS: dict[type | UnionType, float] = {CohortQuery: 0.25, TailQuery | DrawQuery: 0.4}
@@ -33,11 +35,11 @@ _RESCAN_SECONDS = 1.0
 """For each step that scans, whose prefetch an erasure or an upload may have voided."""
 _UNCACHED_SAMPLE_SECONDS = 4.0
 """For a sum of a later fit. It is not multiplied if only an erasure can void its prefetch."""
-_TAIL_RECORD_SECONDS = 0.3
-"""For storing the charges of the units in the tails."""
+_EARLY_RECORD_SECONDS = 0.3
+"""For storing the charges of the tails, and a margin for steps that precede the tick."""
 _LABEL_READ_SECONDS = 4.0
 """From the first entry, to read the 50,000 labels of a full label file from the store."""
-_LABEL_SUM_SECONDS = 1.5
+_LABEL_SUM_SECONDS = 1.2
 """For each label step, to sum as many labels."""
 _SLOT_SECONDS = 0.0005
 """For each slot of the largest site that a request draws or queues, or whose label it reads."""
@@ -140,6 +142,7 @@ def compute_hold(
         + _CATCH_UP_SECONDS * (not history.is_current)
         + sum(_compute_scan_seconds(state, query, width_factor) for query in scans)
         + unplanned_factor * _RESCAN_SECONDS * bool(scans)
+        + _LABEL_ACCOUNT_SECONDS * reads_labels
         + _FRAME_READ_SECONDS * len(draws)
         + _SLOT_SECONDS * slots.max_slot_count * (reads_labels or ends_round or bool(draws))
         + _VALUE_SECONDS * sum(lengths)
@@ -148,7 +151,7 @@ def compute_hold(
         _STORING_SECONDS
         + _CATCH_UP_SECONDS * (not history.is_current)
         + _LABEL_RECORD_SECONDS * reads_labels
-        + _TAIL_RECORD_SECONDS * any(isinstance(query, TailQuery) for query in queries)
+        + _EARLY_RECORD_SECONDS * (bool(scans) or any(isinstance(q, BarrierQuery) for q in queries))
         + _VALUE_SECONDS * sum(lengths)
     )
     scale = min(1, timing.round_seconds / _MIN_UNSCALED_ROUND_SECONDS)

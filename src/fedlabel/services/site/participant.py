@@ -1,11 +1,9 @@
 """A site's side of the round protocol. A reply is sent only after its record is stored."""
 
 import asyncio
-import contextlib
 import hmac
 import logging
 from collections.abc import Awaitable, Callable, Sequence
-from dataclasses import dataclass
 from functools import partial
 from typing import NoReturn
 
@@ -37,10 +35,7 @@ from fedlabel.core.validation import validate_opening
 from fedlabel.errors import UnavailableError
 from fedlabel.learning.settings import get_versions
 from fedlabel.services.protocol.holds import (
-    Hold,
     ServerHistory,
-    compute_hold,
-    list_request_queries,
     waits_for_tick,
 )
 from fedlabel.services.protocol.models import ModelRegistry
@@ -54,8 +49,6 @@ from fedlabel.services.site.pool_sums import BlockingRunner
 from fedlabel.services.site.records import SiteRecord, SnapshotRecord
 from fedlabel.services.site.reply_delay import (
     HoldBackoff,
-    wait_for_interval,
-    wait_for_reply_time,
 )
 from fedlabel.services.site.reports import (
     ParticipantStatus,
@@ -63,41 +56,30 @@ from fedlabel.services.site.reports import (
     create_privacy_report,
     read_status,
 )
+from fedlabel.services.site.request_timer import RequestTimer
 from fedlabel.services.site.round_outputs import write_round_outputs
 from fedlabel.services.site.snapshots import (
     create_departure_writes,
     has_lost_steps,
     prepare_installation,
 )
-from fedlabel.services.site.staging import compute_staging_seconds, wait_for_punctual_round
+from fedlabel.services.site.staging import wait_for_punctual_round
 from fedlabel.services.site.state import SiteState, finish_action, open_site_log, prepare_action
 from fedlabel.services.site.sum_verification import endorse_sum
 from fedlabel.services.site.version_transfer import VersionTransferHandler
 from fedlabel.storage.node.clock import Clock
-from fedlabel.storage.node.timeline import acquire_lock, record_calls
+from fedlabel.storage.node.timeline import acquire_lock
 from fedlabel.storage.pool.interface import Pool
 from fedlabel.storage.store.interface import Store
 
 ReplyGuard = Callable[[Request, Reply], Awaitable[None]]
 """Raises an error if the reply must not be sent."""
 
-_MAX_STAGING_STEP_SECONDS = 2.0
-"""Staging that overruns ends a power of two times this, less one, after its planned end."""
-
 _logger = logging.getLogger(__name__)
 
 
 class _StaleStateError(Exception):
     """The log advanced while this replica was computing. Nothing of the attempt was sent."""
-
-
-@dataclass
-class _Arrival:
-    request: Request
-    start_time: float
-    """The loop time of the arrival, or of the end of staging."""
-    history: ServerHistory
-    is_staged: bool = False
 
 
 class Participant:
@@ -131,15 +113,15 @@ class Participant:
         self._expired_sequence = 1
         self._answered_entry_count = -1
         """The length of the log in this server's last reply."""
-        self._arrival: _Arrival
-        """The request that holds the lock."""
+        self._timer: RequestTimer
+        """Of the request that holds the lock."""
 
     async def handle(self, request: Request, guards: Sequence[ReplyGuard] = ()) -> Reply:
         """Answer `request`. A failure becomes a status code, so that no error text leaves.
 
         `guards` run within the reply delay, because their time depends on the load of the disks.
         """
-        start_time, federation = asyncio.get_running_loop().time(), self._get_federation()
+        federation = self._get_federation()
         reply = Reply("ok", 0, int(self._clock()), versions=get_versions(federation))
         if request.versions != reply.versions:  # Its entries may have another format.
             request = SyncRequest(request.versions, b"")
@@ -147,10 +129,10 @@ class Participant:
         is_current = bool(indexes) and self._answered_entry_count >= indexes[0]
         is_current |= isinstance(request, VerifyRequest)  # It reads no record.
         history = ServerHistory(self._backoff.get_factor(name), is_current, has_candidates=True)
-        arrival = _Arrival(request, start_time, history)
-        is_overrun = isinstance(request, StepRequest) and await self._stage_step(arrival, request)
+        timer = RequestTimer(request, federation.timing, history)
+        await timer.stage_step(self.log, self.builder, self._clock())
         async with acquire_lock(self._lock):
-            self._arrival = arrival
+            self._timer = timer
             try:
                 reply, self._last_refusal = await self._handle_request(request, reply), None
             except RefusalError as error:
@@ -167,12 +149,12 @@ class Participant:
             reply = replace(reply, next_index=self.log.state.public.next_index)
         for guard in guards:
             await guard(request, reply)
-        seconds = self._compute_hold(self.log.state, arrival).reply_seconds
-        is_overrun |= asyncio.get_running_loop().time() - arrival.start_time > seconds > 0
+        public = self.log.state.public
+        seconds = timer.plan_reply(public)
         if reply.status == "ok":  # A stale request waits for the lock through a later hold.
             self._answered_entry_count = reply.next_index
-            self._backoff.record_reply(self.log.state.public.round_index, name, is_overrun)
-        await wait_for_reply_time(arrival.start_time, seconds)
+            self._backoff.record_reply(public.round_index, name, timer.is_overrun)
+        await timer.wait_for_reply(seconds)
         return reply
 
     async def follow_log(self) -> None:
@@ -222,37 +204,6 @@ class Participant:
     def _get_admission_period(self, timing: TimingSettings, time: float) -> int:
         return timing.get_admission_period(self.log.state.public.get_round_time(time))
 
-    def _compute_hold(self, state: SiteState, arrival: _Arrival) -> Hold:
-        """`state` may precede or follow the action of the request."""
-        timing = self._get_federation().timing
-        return compute_hold(timing, state.public, arrival.request, arrival.history)
-
-    @record_calls("staging")
-    async def _stage_step(self, arrival: _Arrival, request: StepRequest) -> bool:
-        """Do the work of a label step that can precede its cutoff, and wait for that cutoff.
-
-        A draw only waits. Return whether the work overran its hold.
-        """
-        timing, now, proposal = self._get_federation().timing, self._clock(), request.proposal
-        if not waits_for_tick(timing, list_request_queries(request)):
-            return False
-        assert isinstance(proposal.entry.action, Step)
-        seconds = 0.0
-        # The step itself repeats this work, and reports any error.
-        with contextlib.suppress(Exception):
-            state = self.log.state
-            if state.public.next_index < proposal.entry.index or not arrival.history.is_current:
-                state = await self.log.refresh()
-            if state.public.next_index == proposal.entry.index and not state.restore:
-                state = await self.builder.verify_step(state, proposal)
-                hold = self._compute_hold(state, arrival)
-                seconds, arrival.is_staged = compute_staging_seconds(timing, state, hold, now), True
-                await self.builder.stage_step(state, proposal.entry.action.query)
-        end_time, interval = arrival.start_time + seconds, min(seconds, _MAX_STAGING_STEP_SECONDS)
-        is_overrun = asyncio.get_running_loop().time() > end_time and seconds > 0
-        arrival.start_time = await wait_for_interval(end_time - interval, interval)
-        return is_overrun
-
     async def _handle_request(self, request: Request, reply: Reply) -> Reply:
         require(
             request.versions == reply.versions,
@@ -272,7 +223,7 @@ class Participant:
                     return await self._endorse_sum(state, request, reply)
                 return await self._handle_sync(state, request, reply)
             except _StaleStateError:
-                self._arrival.history = self._arrival.history._replace(is_current=False)
+                self._timer.allow_catch_up()
                 state = await self.log.refresh()
 
     async def _handle_step(self, state: SiteState, request: StepRequest, reply: Reply) -> Reply:
@@ -431,7 +382,7 @@ class Participant:
     ) -> SiteState:
         action = proposal.entry.action
         queries = list_queries(action.query) if isinstance(action, Step) else ()
-        is_timely = self._arrival.is_staged or is_void
+        is_timely = self._timer.is_staged or is_void
         if waits_for_tick(self._get_federation().timing, queries) and not is_timely:
             await self.builder.verify_step(state, proposal)
             raise UnavailableError(f"entry {proposal.entry.index} has not waited for its tick")
@@ -448,16 +399,14 @@ class Participant:
             and not self.builder.pool_reader.has_candidates(prepared, query)
             for query in queries
         ):
-            self._arrival.history = self._arrival.history._replace(has_candidates=False)
+            self._timer.allow_scan()
         if proposal.entry.opening and self.name not in public.leaving_sites:
             writes[DEPARTURE_KEY] = None
         if isinstance(action, Commit):
             await write_round_outputs(
                 self._store, self._models, self.name, prepared, next_state.public
             )
-        # Other requests, also to another server, show when the record was stored.
-        hold = self._compute_hold(prepared, self._arrival)
-        await wait_for_interval(self._arrival.start_time, hold.append_seconds)
+        await self._timer.wait_for_append(public)
         return await self._append_record(state, record, writes, next_state, expected)
 
     async def _append_record(

@@ -36,6 +36,7 @@ class BenchmarkResult(msgspec.Struct, frozen=True):
     rounds: list[RoundResult]
     p50_seconds: float
     p99_seconds: float
+    """Both are of the timed rounds with picks. A round without work ends before its tick."""
     checks: list[RoundCheck]
     """One for each round with picks, including the warm-up rounds."""
     first_usage: str
@@ -57,7 +58,7 @@ def _format_mean_cpu(samples: Sequence[dict[Role, float]]) -> str:
 
 
 def _format_time_tables(result: BenchmarkResult) -> Iterator[str]:
-    ordered = sorted(result.rounds, key=lambda item: item.seconds)
+    ordered = sorted((item for item in result.rounds if item.pick_count), key=lambda r: r.seconds)
     for title, item in ("Median", ordered[(len(ordered) - 1) // 2]), ("Slowest", ordered[-1]):
         early_rows = [row for row in item.exchanges if row.is_before_tick]
         rows = item.exchanges[len(early_rows) :]
@@ -101,6 +102,6 @@ def format_result(result: BenchmarkResult) -> str:
             f"Against float32 scores: recall {statistics.fmean(c.float_recall for c in checks):.3f}"
             f", largest error {max(check.max_score_error for check in checks):.4f}",
             *_format_time_tables(result),
-            f"Round time: {format_percentiles([item.seconds for item in rounds])}",
+            f"Round time: {format_percentiles([r.seconds for r in rounds if r.pick_count])}",
         ]
     )

@@ -80,10 +80,10 @@ class _RoundRunner:
                 None if count % settings.kill_interval else next(kill_roles, None)
             )
         await self._check_picks()
-        if not any(item.pick_count for item in self._rounds):
-            raise FedlabelError("no round picked a frame; increase --frames or --rounds")
         timed = self._rounds[settings.warmup_round_count :]
-        p50_seconds, p99_seconds = np.quantile([item.seconds for item in timed], [0.5, 0.99])
+        if not (seconds := [item.seconds for item in timed if item.pick_count]):
+            raise FedlabelError("no timed round picked a frame; increase --frames or --rounds")
+        p50_seconds, p99_seconds = np.quantile(seconds, [0.5, 0.99])
         return BenchmarkResult(
             frame_count=workload.frame_count,
             node_count=len(cluster.configs),
