@@ -6,8 +6,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fedlabel.services.site.labels.assignments import find_by_frame_ids, read_assignments
-from fedlabel.services.site.labels.events import format_assignment_id
+from fedlabel.services.site.labels.assignments import find_by_frame_ids, read_units
 from fedlabel.services.worker.client.pool_client import WorkerPool
 from fedlabel.services.worker.erased_units import list_erased_units
 from fedlabel.services.worker.frame_registry import read_frame_index
@@ -99,37 +98,41 @@ async def mask_erased_uploads(pool: WorkerPool, fingerprints: np.ndarray) -> np.
 async def look_up_frames(store: Store, pool: WorkerPool, batch: FrameBatch) -> FrameLookup:
     """The probe comes first, so an uploaded id without a frame has expired or was erased."""
     hashes, frame_ids = await asyncio.to_thread(hash_batch, batch), batch.frame_ids.to_pylist()
-    probe = hashes.create_probe()
-    result = await pool.probe_hashes(probe)
-    uploaded = set(probe.fingerprints[result.is_known].tolist())
+    result = await pool.probe_hashes(probe := await asyncio.to_thread(hashes.create_probe))
     frames = await pool.find_frames(frame_ids)
     stored_units = probe.units[result.unit_sequences > 0]
-    renamed_units = _list_renamed_units(hashes, probe.fingerprints[result.is_known], stored_units)
+    known = probe.fingerprints[result.is_known]
+    renamed_units = await asyncio.to_thread(_list_renamed_units, hashes, known, stored_units)
     originals, empty_units = await _find_originals(pool, hashes, renamed_units)
     frames += originals
     index = await read_frame_index(store)
-    indexed = _find_indexed_units(index, probe)
-    pool_units = {frame.frame_id: frame.unit for frame in frames}
-    rows = list(zip(frame_ids, hashes.frame_ids.tolist(), strict=True))
+    uploaded = set(known.tolist())
+    indexed = await asyncio.to_thread(_find_indexed_units, index, probe)
+    pool_units = await asyncio.to_thread(lambda: {frame.frame_id: frame.unit for frame in frames})
     # A restore can keep an assignment whose upload it has lost, so any id may have one.
     is_complete = batch.group_ids is not None and len(hashes.vectors) > 0
-    missing_ids = {
-        name for name, key in rows if key not in indexed and (key in uploaded or not is_complete)
-    }
-    missing_units = {
-        indexed[key]
-        for name, key in rows
-        if key in indexed and indexed[key] != pool_units.get(name)
-    }
-    assignments = await find_by_frame_ids(store, missing_ids - pool_units.keys())
-    assignments += await read_assignments(store, list(map(format_assignment_id, missing_units)))
+
+    def list_missing() -> tuple[set[str], np.ndarray]:
+        missing_ids, missing_units = set(), set()
+        for name, key in zip(frame_ids, hashes.frame_ids.tolist(), strict=True):
+            if key in indexed and indexed[key] != pool_units.get(name):
+                missing_units.add(indexed[key])
+            elif not (
+                key in indexed or name in pool_units or (is_complete and key not in uploaded)
+            ):
+                missing_ids.add(name)
+        return missing_ids, np.array(list(missing_units), np.uint64)
+
+    missing_ids, missing_units = await asyncio.to_thread(list_missing)
+    assignments = await find_by_frame_ids(store, missing_ids) + await read_units(
+        store, missing_units
+    )
     frames += [
         item.frame for item in assignments if pool_units.get(item.frame.frame_id) != item.frame.unit
     ]
     erased_units = set((await list_erased_units(store)).tolist())
-    imported_units = np.intersect1d(renamed_units, index.units).tolist()
+    imported_units = renamed_units[np.isin(renamed_units, index.units)].tolist()
     expired_units = empty_units.difference(erased_units, imported_units)
-    known = probe.fingerprints[result.is_known]
     erased = known[await mask_erased_uploads(pool, known)] if erased_units else NO_HASHES
     return FrameLookup(
         hashes,
@@ -150,8 +153,11 @@ def _find_indexed_units(index: FrameIndex, probe: Probe) -> dict[int, int]:
 
 async def is_lookup_current(store: Store, pool: WorkerPool, lookup: FrameLookup) -> bool:
     """Return whether no id or vector of the file was uploaded or indexed since `lookup`."""
-    probe = lookup.hashes.create_probe()
-    if _find_indexed_units(await read_frame_index(store), probe) != lookup.indexed_units:
+    probe, index = (
+        await asyncio.to_thread(lookup.hashes.create_probe),
+        await read_frame_index(store),
+    )
+    if await asyncio.to_thread(_find_indexed_units, index, probe) != lookup.indexed_units:
         return False
     result = await pool.probe_hashes(probe)
     return int(result.is_known.sum()) == len(lookup.uploaded_fingerprints)

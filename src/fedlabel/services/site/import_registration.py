@@ -1,5 +1,6 @@
 """Keeps a label import from giving a unit a second privacy budget, or from moving a slot."""
 
+import asyncio
 from collections.abc import Sequence
 
 import numpy as np
@@ -31,8 +32,9 @@ async def list_blocked_units(store: Store, participant: Participant) -> np.ndarr
 
 async def register_import(services: SiteServices, frames: Sequence[Frame]) -> None:
     """Record the units of `frames` on the workers, and refuse those whose spend is unknown."""
-    frame_ids = {frame.unit: frame.frame_id for frame in frames}
-    units = np.array(sorted(frame_ids), np.uint64)
+    units = await asyncio.to_thread(
+        lambda: np.unique(np.fromiter((x.unit for x in frames), np.uint64))
+    )
     await services.store.verify_watermarks()
     state = await services.participant.log.refresh()
     if state.restore and frames:
@@ -41,8 +43,9 @@ async def register_import(services: SiteServices, frames: Sequence[Frame]) -> No
     is_retired = (sequences > 0) & (sequences <= ledger.retired_sequence)
     is_retired |= np.isin(units, ledger.imported_units)
     if retired_units := units[is_retired & ~ledger.labels.find_rows(units)[1]].tolist():
+        frame = next(frame for frame in frames if frame.unit == retired_units[0])
         raise ConflictError(
             f"nothing was imported, because {len(retired_units):,} rows, such as frame_id "
-            f"{frame_ids[retired_units[0]]!r}, belong to groups that this site held before its "
+            f"{frame.frame_id!r}, belong to groups that this site held before its "
             "last restore, and that may have spent their privacy budget"
         )

@@ -4,8 +4,8 @@ import math
 import posixpath
 from collections import defaultdict
 from collections.abc import Sequence
-from typing import NamedTuple
 
+import msgspec
 import numpy as np
 
 from fedlabel.errors import ConflictError, InvalidInputError
@@ -16,7 +16,7 @@ from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.tables.frames import FrameBatch
 
 
-class _Row(NamedTuple):
+class _Row(msgspec.Struct, gc=False):
     frame_id: str
     label: int
     unit: int | None
@@ -110,11 +110,11 @@ def select_unit_labels(
     labels_by_id: dict[str, int] = {}
     rows_by_unit: dict[int | None, list[_Row]] = defaultdict(list)
     new_rows: dict[int, _Row] = {}
+    id_hashes = lookup.hashes.frame_ids.tolist()
     for index, frame_id in enumerate(batch.frame_ids.to_pylist()):
         if labels_by_id.setdefault(frame_id, labels[index]) != labels[index]:
             raise InvalidInputError(f"frame_id {frame_id!r} has two different labels; keep one")
-        id_hash = lookup.hashes.frame_ids.item(index)
-        if id_hash in lookup.erased_fingerprints:
+        if (id_hash := id_hashes[index]) in lookup.erased_fingerprints:
             continue
         row = resolver.resolve_row(index, frame_id, labels[index])
         if row.unit not in lookup.erased_units:
@@ -123,8 +123,10 @@ def select_unit_labels(
             new_rows[id_hash] = row
     frameless_rows, selected = rows_by_unit.pop(None, []), {}
     for unit, rows in rows_by_unit.items():
-        candidates = _list_candidates(rows, classes)
-        if frame := next((row.frame for row in candidates if row.frame), None):
+        candidates = _list_candidates(rows, classes) if len(rows) > 1 else rows
+        if frame := candidates[0].frame or next(
+            (row.frame for row in candidates if row.frame), None
+        ):
             selected[unit] = frame, candidates[0].label
         else:
             frameless_rows += candidates

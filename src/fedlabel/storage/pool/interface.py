@@ -75,7 +75,7 @@ class DrawChance(msgspec.Struct, frozen=True, array_like=True):
     """The estimated number of the site's units whose `probability` was above 0."""
 
 
-class Frame(msgspec.Struct, frozen=True):
+class Frame(msgspec.Struct, frozen=True, gc=False):
     """One frame with its float32 features as they were uploaded."""
 
     unit: int

@@ -14,7 +14,7 @@ from fedlabel.storage.pool.hashing import (
 )
 from fedlabel.storage.pool.interface import Frame, PoolView
 from fedlabel.storage.pool.segment import Segment
-from fedlabel.storage.pool.text import TextColumn
+from fedlabel.storage.pool.text import TextColumn, expand_ranges
 
 
 class Probe(msgspec.Struct, frozen=True):
@@ -70,22 +70,20 @@ def sample_features(
 def find_frames(segments: Sequence[Segment], frame_ids: Sequence[str]) -> list[Frame]:
     """Return the stored frames that have one of `frame_ids`. This reads every id of the shard."""
     queries = np.unique(hash_text(TextColumn.from_strings(frame_ids), Domain.FRAME_ID))
-    return [
-        segment.get_frame(row)
-        for segment in segments
-        for row in match_sorted(queries, hash_text(segment.frame_ids, Domain.FRAME_ID))[0].tolist()
-    ]
+    frames = []
+    for segment in segments:
+        rows, _ = match_sorted(queries, hash_text(segment.frame_ids, Domain.FRAME_ID))
+        frames += segment.list_frames(rows)
+    return frames
 
 
 def list_unit_frames(segments: Sequence[Segment], units: np.ndarray) -> list[Frame]:
     """Return every stored frame of `units`, including expired ones."""
-    return [
-        segment.get_frame(row)
-        for segment in segments
-        for start, end in zip(
-            segment.run_offsets[np.searchsorted(segment.run_units, units)],
-            segment.run_offsets[np.searchsorted(segment.run_units, units, "right")],
-            strict=True,
+    frames = []
+    for segment in segments:
+        starts, ends = (
+            segment.run_offsets[segment.run_units.searchsorted(units, side)]
+            for side in ("left", "right")
         )
-        for row in range(start, end)
-    ]
+        frames += segment.list_frames(expand_ranges(starts, ends))
+    return frames

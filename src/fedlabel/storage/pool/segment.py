@@ -9,6 +9,7 @@ vectors, and the sequences of units whose rows have expired. Both are kept perma
 """
 
 import functools
+import math
 import mmap
 from pathlib import Path
 from typing import NamedTuple
@@ -98,15 +99,22 @@ class Segment:
         return features.astype(np.float32, copy=False)
 
     def get_frame(self, row: int) -> Frame:
-        run = int(np.searchsorted(self.run_offsets, np.uint32(row), side="right")) - 1
-        captured_at = float(self._arrays["captured_at"][row])
-        return Frame(
-            unit=int(self.run_units[run]),
-            frame_id=self.frame_ids.get_text(row),
-            features=self.features[row].astype(np.float32),
-            group_id=self._get_text_column("group_id").get_text(run) or None,
-            captured_at=None if np.isnan(captured_at) else captured_at,
-            image_uri=self._get_text_column("image_uri").get_text(row) or None,
+        return self.list_frames(np.array([row]))[0]
+
+    def list_frames(self, rows: np.ndarray) -> list[Frame]:
+        runs = self.run_offsets.searchsorted(rows.astype(np.uint32), "right") - 1
+        times = self._arrays["captured_at"][rows].tolist()
+        group_ids, uris = map(self._get_text_column, ("group_id", "image_uri"))
+        return list(
+            map(
+                Frame,
+                self.run_units[runs].tolist(),
+                self.frame_ids.list_texts(rows),
+                self.features[rows].astype(np.float32),
+                (text or None for text in group_ids.list_texts(runs)),
+                (None if math.isnan(time) else time for time in times),
+                (text or None for text in uris.list_texts(rows)),
+            )
         )
 
     def get_rows(self) -> Rows:

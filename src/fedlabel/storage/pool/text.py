@@ -67,8 +67,10 @@ class TextColumn:
     def get_lengths(self) -> np.ndarray:
         return np.diff(self.get_wide_offsets())
 
-    def get_text(self, row: int) -> str:
-        return self.data[self.offsets[row] : self.offsets[row + 1]].tobytes().decode()
+    def list_texts(self, rows: np.ndarray) -> list[str]:
+        data, starts, ends = self.data.data, self.offsets[rows], self.offsets[rows + 1]
+        pairs = zip(starts.tolist(), ends.tolist(), strict=True)
+        return [str(data[start:end], "utf-8") for start, end in pairs]
 
     def take_rows(self, rows: np.ndarray) -> "TextColumn":
         if not len(self.data):

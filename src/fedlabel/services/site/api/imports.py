@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import functools
 from collections.abc import Sequence
-from typing import Annotated
+from typing import Annotated, NamedTuple
 
 import msgspec
 import numpy as np
@@ -13,6 +13,7 @@ from fedlabel.errors import ConflictError
 from fedlabel.services.site.api.services import SiteApi, SiteServices
 from fedlabel.services.site.frame_lookup import (
     BatchHashes,
+    FrameLookup,
     is_lookup_current,
     list_group_links,
     list_matching_frames,
@@ -21,13 +22,12 @@ from fedlabel.services.site.frame_lookup import (
 from fedlabel.services.site.import_guard import check_against_model, check_extractor_features
 from fedlabel.services.site.import_registration import list_blocked_units, register_import
 from fedlabel.services.site.import_rows import select_unit_labels
-from fedlabel.services.site.labels.assignments import read_assignments
+from fedlabel.services.site.labels.assignments import read_units
 from fedlabel.services.site.labels.corrections import Correction, classify_training
 from fedlabel.services.site.labels.events import (
     ANSWERED_STATES,
     UNANSWERED_STATES,
     Assignment,
-    format_assignment_id,
 )
 from fedlabel.services.site.labels.guards import WRITE_GUARDS, check_guards
 from fedlabel.services.site.labels.imports import (
@@ -70,6 +70,46 @@ class LabelImportResult(msgspec.Struct, frozen=True, omit_defaults=True):
     skipped_frame_ids: list[str] = []
 
 
+class _Comparison(NamedTuple):
+    new_rows: list[tuple[Frame, int]]
+    """Those whose unit has no answer."""
+    changed: list[tuple[Assignment, Frame, int]]
+    duplicate_rows: dict[str, tuple[Frame, int]]
+    normal_frame_ids: set[str]
+    known_frames: list[Frame]
+    ungrouped_count: int
+
+
+def _compare_rows(
+    batch: FrameBatch,
+    labels: list[int],
+    lookup: FrameLookup,
+    rows: list[tuple[Frame, int]],
+    stored: list[Assignment],
+) -> _Comparison:
+    """Compare `rows`, which have one label for each unit of the file, with the `stored` answers."""
+    known_frames = [*lookup.frames, *(item.frame for item in stored)]
+    is_normal = np.equal(labels, 0)
+    hashes = BatchHashes(*(item[is_normal] if len(item) else item for item in lookup.hashes))
+    frame_ids = set(batch.frame_ids.filter(is_normal).to_pylist())
+    frame_ids |= {frame.frame_id for frame in list_matching_frames(hashes, known_frames)}
+    # A stored row may have had another id, and a file without features names its original.
+    vectors = {item.features.tobytes() for item in lookup.frames if item.frame_id in frame_ids}
+    frame_ids |= {item.frame_id for item in known_frames if item.features.tobytes() in vectors}
+    stored_by_unit, known_units = {x.frame.unit: x for x in stored}, {x.unit for x in known_frames}
+    new_rows, changed, duplicate_rows = [], [], {}
+    for row in rows:
+        frame, label = row
+        if (item := stored_by_unit.get(frame.unit)) is None or item.state in UNANSWERED_STATES:
+            new_rows.append(row)
+        elif is_contradicted(item, label, frame_ids, frame):
+            changed.append((item, frame, label))
+        elif item.state in ANSWERED_STATES:
+            duplicate_rows[item.assignment_id] = row
+    count = sum(not frame.group_id and frame.unit not in known_units for frame, _ in new_rows)
+    return _Comparison(new_rows, changed, duplicate_rows, frame_ids, known_frames, count)
+
+
 class ImportApi(SiteApi):
     @endpoint("POST", "/v1/labels", OPERATOR, write_policy=IMPORT_WRITE_POLICY)
     async def import_labels(
@@ -100,40 +140,23 @@ class ImportApi(SiteApi):
         check_guards(*await services.store.get_many(list(WRITE_GUARDS)))
         lookup = await look_up_frames(services.store, services.pool, batch)
         rows, index = await asyncio.to_thread(select_unit_labels, batch, labels, lookup, classes)
-        rows_by_id = {format_assignment_id(frame.unit): (frame, label) for frame, label in rows}
-        stored = await read_assignments(services.store, list(rows_by_id))
-        known_frames = [*lookup.frames, *(item.frame for item in stored)]
-        is_normal = np.equal(labels, 0)
-        hashes = BatchHashes(*(item[is_normal] if len(item) else item for item in lookup.hashes))
-        frame_ids = set(batch.frame_ids.filter(is_normal).to_pylist())
-        frame_ids |= {frame.frame_id for frame in list_matching_frames(hashes, known_frames)}
-        # A stored row may have had another id, and a file without features names its original.
-        vectors = {item.features.tobytes() for item in lookup.frames if item.frame_id in frame_ids}
-        frame_ids |= {item.frame_id for item in known_frames if item.features.tobytes() in vectors}
+        units = await asyncio.to_thread(np.fromiter, (frame.unit for frame, _ in rows), np.uint64)
+        stored = await read_units(services.store, units)
+        comparison = await asyncio.to_thread(_compare_rows, batch, labels, lookup, rows, stored)
+        new_rows, changed, duplicate_rows, frame_ids, known_frames, ungrouped_count = comparison
         is_current = functools.partial(is_lookup_current, services.store, services.pool, lookup)
-        changed = [
-            (item, frame, label)
-            for item in stored
-            for frame, label in [rows_by_id[item.assignment_id]]
-            if is_contradicted(item, label, frame_ids, frame)
-        ]
-        answered_ids = {item.assignment_id for item in stored if item.state in ANSWERED_STATES}
-        duplicate_ids = answered_ids - {item.assignment_id for item, _, _ in changed}
         fence = get_request_fence()
         fence.include_scope("labels", ALL_RESOURCES)
         if fence.is_repeat:
             # An answer that differs is newer than the attempt that imported the file.
-            changed, duplicate_ids = [], set()
+            changed, duplicate_rows = [], {}
         if changed and not replace:
             raise ConflictError(_describe_conflicts(changed, classes))
         overwritten = [row[0] for row in changed]
         overwritten += [item for item in stored if replace and item.state in UNANSWERED_STATES]
-        fence.limit_conflicts([item.assignment_id for item in overwritten], duplicate_ids)
-        duplicate_rows = {key: rows_by_id[key] for key in sorted(duplicate_ids)}
+        fence.limit_conflicts([item.assignment_id for item in overwritten], duplicate_rows)
         list_blocked = functools.partial(list_blocked_units, services.store, services.participant)
         source = ImportSource(frame_ids, index, is_current, duplicate_rows, list_blocked)
-        stored_units = {item.frame.unit for item in stored if item.state not in UNANSWERED_STATES}
-        new_rows = [(frame, label) for frame, label in rows if frame.unit not in stored_units]
         rows = new_rows + [(frame, label) for _, frame, label in changed]
         if await asyncio.to_thread(services.get_extractor_pin().get_settings):
             frames = [frame for frame, _ in rows]
@@ -152,20 +175,21 @@ class ImportApi(SiteApi):
         imported_count, skipped_ids = await services.queue.importer.import_labels(
             new_rows, corrections, source
         )
-        await add_group_links(services.store, list_group_links(lookup, index))
+        await add_group_links(
+            services.store, await asyncio.to_thread(list_group_links, lookup, index)
+        )
         duplicate_count = len(batch) - imported_count - len(changed) - len(skipped_ids)
         labeled = [row[0] for row in changed] + [
             item for item in stored if item.state == "cancelled"
         ]
         untrainable_count = sum(classify_training(item, accounts) == "none" for item in labeled)
-        known_units = {frame.unit for frame in known_frames}
         return LabelImportResult(
             imported_count,
             duplicate_count,
             len(changed) if replace else None,
             untrainable_count if replace or untrainable_count else None,
             list(batch.ignored_columns),
-            sum(not frame.group_id and frame.unit not in known_units for frame, _ in new_rows),
+            ungrouped_count,
             len(skipped_ids),
             skipped_ids[:_MAX_NAMED_ROW_COUNT],
         )

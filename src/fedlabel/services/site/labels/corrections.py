@@ -46,7 +46,9 @@ def classify_training(assignment: Assignment, accounts: LabelAccounts) -> Traini
     return "partial" if has_budget else "none"
 
 
-def create_correction_event(old: Assignment, correction: Correction) -> Assignment | None:
+def create_correction_event(
+    old: Assignment, correction: Correction, is_imported: bool = False
+) -> Assignment | None:
     """Return `None` if `old` already has the label and the frame of `correction`."""
     if old.state not in ANSWERED_STATES:
         raise ConflictError(
@@ -68,7 +70,7 @@ def create_correction_event(old: Assignment, correction: Correction) -> Assignme
         label=label,
         note=None,
         operator=operator,
-        is_imported=False,
+        is_imported=is_imported,
         changed_at=old.compute_successor_time(time),
     )
 

@@ -79,7 +79,7 @@ _POLL_SECONDS = 0.1
 _RECOVERY_INTERVAL_SECONDS = 5.0
 _TRANSACTION_BYTES = 256 * 1024
 """An expert's save can wait for one transaction of an import."""
-_SLICE_SIZE = 1000
+_SLICE_SIZE = 256
 
 
 class StaleLookupError(UnavailableError):
@@ -170,7 +170,7 @@ class _ImportPlan:
             weights = self._source.reduced_weights.get_weights(part).tolist()
             for unit, weight in zip(part.tolist(), weights, strict=True):
                 if event := self._create_event(unit, stored.get(unit), weight):
-                    events.append(replace(event, is_imported=True))
+                    events.append(event)
                     self._imported_count += unit not in self._corrections
         return events
 
@@ -180,12 +180,14 @@ class _ImportPlan:
 
     def _create_event(self, unit: int, old: Assignment | None, weight: int) -> Assignment | None:
         if old and (correction := self._corrections.get(unit)):
-            return create_correction_event(old, correction)
+            return create_correction_event(old, correction, is_imported=True)
         frame, label = self._rows[unit]
         old = old or Assignment(format_assignment_id(unit), frame, "queued", weight=weight)
         time = float(self._source.time)
         if old.state in UNANSWERED_STATES:
-            return replace(old, frame=frame, state="labeled", label=label, changed_at=time)
+            return replace(
+                old, frame=frame, state="labeled", label=label, changed_at=time, is_imported=True
+            )
         if not is_contradicted(old, label, self._source.frame_ids, frame):
             return None
         if old.get_rank() != Rank.EXPERT_ANSWER:
@@ -195,7 +197,7 @@ class _ImportPlan:
             )
         # The pick was open when the file was checked.
         correction = Correction(old.assignment_id, label, "import", time, frame)
-        return create_correction_event(old, correction)
+        return create_correction_event(old, correction, is_imported=True)
 
 
 class LabelImporter:

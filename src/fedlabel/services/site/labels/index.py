@@ -5,6 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fedlabel.services.site.labels.events import LABELED, NO_ROWS, STATES, AssignmentState, Rank
+from fedlabel.storage.pool.text import expand_ranges
 
 PUBLICATION_TYPE = np.dtype([("event_id", "<i8"), ("count", "<i4"), ("version", "<i4")])
 """`version` was trained on the `count` events with consecutive ids from `event_id` on."""
@@ -13,9 +14,8 @@ _NO_VERSION = np.iinfo(np.int32).max
 _REVISION_BITS = 32
 
 
-def expand_ranges(starts: np.ndarray, counts: np.ndarray) -> np.ndarray:
-    offsets = np.cumsum(counts) - counts
-    return np.asarray(np.repeat(starts - offsets, counts) + np.arange(counts.sum()))
+def list_published_ids(publications: np.ndarray) -> np.ndarray:
+    return expand_ranges(publications["event_id"], publications["event_id"] + publications["count"])
 
 
 def find_last_rows(units: np.ndarray) -> np.ndarray:
@@ -43,7 +43,7 @@ class _SortedRuns:
             starts = run_keys.searchsorted(keys)
             counts = run_keys.searchsorted(keys, "right") - starts
             if counts.any() or not parts:
-                parts.append(rows.take(expand_ranges(starts, counts)))
+                parts.append(rows.take(expand_ranges(starts, starts + counts)))
                 key_indexes.append(np.repeat(np.arange(len(keys)), counts))
         return np.concatenate(parts), np.concatenate(key_indexes)
 
@@ -92,7 +92,7 @@ class EventIndex:
             self._events.add_rows(rows)
         if len(publications):
             expanded = np.repeat(publications, publications["count"])
-            expanded["event_id"] = expand_ranges(publications["event_id"], publications["count"])
+            expanded["event_id"] = list_published_ids(publications)
             self._publications.add_rows(expanded)
             units = np.concatenate([units, self.table.units[self.table.is_unpublished]])
         if len(units):

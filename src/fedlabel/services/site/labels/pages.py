@@ -16,7 +16,7 @@ from fedlabel.storage.store.interface import MAX_TRANSACTION_OPERATIONS, Item, S
 
 PAGE_SUFFIX = "/events"
 _PAGE_BYTES = 32 * 1024
-_SLICE_SIZE = 250
+_SLICE_SIZE = 128
 """The events that are encoded or decoded before other requests get the event loop."""
 
 _Page = list[tuple[int, bytes]]

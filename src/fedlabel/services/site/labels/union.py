@@ -7,7 +7,7 @@ import numpy as np
 
 from fedlabel.errors import FormatError
 from fedlabel.services.site.labels.events import NO_ROWS, Rank
-from fedlabel.services.site.labels.index import NO_PUBLICATIONS, expand_ranges
+from fedlabel.services.site.labels.index import NO_PUBLICATIONS, list_published_ids
 from fedlabel.services.site.labels.log import (
     CLOSED_PREFIX,
     OPEN_PREFIX,
@@ -68,7 +68,7 @@ async def merge_events(target: Store, source: Store, skip_record: ErrorScope) ->
     # A claim or a retirement is void without the event to which it refers.
     is_base = ~np.isin(rows["rank"], [Rank.RETIREMENT, Rank.CLAIMED])
     rows = rows[np.isin(rows["unit"], np.union1d(index.table.units, rows["unit"][is_base]))]
-    event_ids = expand_ranges(publications["event_id"], publications["count"])
+    event_ids = list_published_ids(publications)
     versions = np.repeat(publications["version"], publications["count"])
     known_versions = index.get_versions(event_ids)
     is_new = (known_versions == 0) | (versions < known_versions)
