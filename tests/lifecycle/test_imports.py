@@ -115,7 +115,7 @@ async def test_failed_import_changes_nothing_and_its_retry_everything(new_count,
     assert await observe_site(store, queue) == after
 
 
-@pytest.mark.parametrize("commit_count", range(1, 5))
+@pytest.mark.parametrize("commit_count", range(1, 4))
 async def test_paused_importer_writes_nothing_after_its_rollback(commit_count):
     store, queue = await create_site()
     before = await observe_site(store, queue)

@@ -10,7 +10,7 @@ from fedlabel.services.site.labels.assignments import find_by_frame_ids, read_un
 from fedlabel.services.worker.client.pool_client import WorkerPool
 from fedlabel.services.worker.erased_units import list_erased_units
 from fedlabel.services.worker.frame_registry import read_frame_index
-from fedlabel.storage.pool.frame_index import FrameIndex, hash_frame_ids
+from fedlabel.storage.pool.frame_index import FrameIndex, hash_frame_ids, merge_indexes
 from fedlabel.storage.pool.hash_segment import NO_HASHES
 from fedlabel.storage.pool.hashing import hash_tombstones, hash_units, hash_vectors
 from fedlabel.storage.pool.interface import Frame
@@ -166,11 +166,12 @@ async def is_lookup_current(store: Store, pool: WorkerPool, lookup: FrameLookup)
 def list_group_links(lookup: FrameLookup, new_index: FrameIndex) -> np.ndarray:
     """Pair each `group_id` of the file with the other units that its frames belong to."""
     frame_ids, _, groups = lookup.hashes
-    units = dict(zip(new_index.fingerprints.tolist(), new_index.units.tolist(), strict=True))
-    units |= lookup.indexed_units
-    links = [
-        (group, units[key])
-        for key, group in zip(frame_ids.tolist(), groups.tolist(), strict=True)
-        if group not in (key, units.get(key, group))
-    ]
-    return np.array(links, np.uint64).reshape(-1, 2)
+    indexed = FrameIndex(
+        *(
+            np.fromiter(part, np.uint64)
+            for part in (lookup.indexed_units, lookup.indexed_units.values())
+        )
+    )
+    rows, units = merge_indexes([indexed, new_index]).find_units(frame_ids)
+    is_linked = (groups[rows] != frame_ids[rows]) & (groups[rows] != units)
+    return np.stack([groups[rows][is_linked], units[is_linked]], axis=1)

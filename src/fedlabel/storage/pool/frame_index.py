@@ -88,7 +88,7 @@ def hash_frames(frames: Sequence[Frame]) -> FrameHashes:
     units = np.array([frame.unit for frame in frames], np.uint64)
     vectors = EMPTY_INDEX
     if rows := [row for row, frame in enumerate(frames) if len(frame.features)]:
-        features = np.stack([frames[row].features for row in rows])
+        features = np.array([frames[row].features for row in rows])
         vectors = FrameIndex(hash_vectors(features), units[rows])
     ids = hash_frame_ids([frame.frame_id for frame in frames])
     return FrameHashes(FrameIndex(ids, units), vectors)

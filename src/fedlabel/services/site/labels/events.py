@@ -38,6 +38,8 @@ class Rank(enum.IntEnum):
     ERASED = 6
 
 
+_RANKS = {state: Rank.__members__.get(state.upper(), Rank.EXPERT_ANSWER) for state in STATES}
+
 ROW_TYPE = np.dtype(
     [
         ("unit", "<u8"),
@@ -129,10 +131,9 @@ class Assignment(msgspec.Struct, frozen=True, gc=False):
         return next(filter(None, (item.first_model_version for item in self.list_answers())), None)
 
     def get_rank(self) -> Rank:
-        if self.state not in ANSWERED_STATES:
-            return Rank[self.state.upper()]
-        is_expert_answer = self.operator is None and not self.is_imported
-        return Rank.EXPERT_ANSWER if is_expert_answer else Rank.OPERATOR_ANSWER
+        rank = _RANKS[self.state]
+        is_operator = self.is_imported or self.operator is not None
+        return Rank.OPERATOR_ANSWER if is_operator and rank is _RANKS["labeled"] else rank
 
     def compute_successor_time(self, now: float) -> float:
         """Return a `changed_at` that supersedes this answer, even if the clocks differ."""

@@ -8,7 +8,7 @@ every drawn unit. See journal/atomic-imports.md.
 import asyncio
 import contextlib
 import secrets
-from collections.abc import Awaitable, Callable, Collection, Mapping, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Mapping, Sequence
 from typing import NamedTuple, NoReturn
 
 import numpy as np
@@ -21,6 +21,7 @@ from fedlabel.services.site.labels.assignments import parse_units, read_assignme
 from fedlabel.services.site.labels.corrections import Correction, create_correction_event
 from fedlabel.services.site.labels.events import (
     ANSWERED_STATES,
+    NO_ROWS,
     UNANSWERED_STATES,
     Assignment,
     Rank,
@@ -38,7 +39,7 @@ from fedlabel.services.site.labels.log import (
     write_changes,
 )
 from fedlabel.services.site.labels.pages import encode_events, format_page_key
-from fedlabel.services.web.concurrency import run_periodically
+from fedlabel.services.web.concurrency import discard_result, run_periodically
 from fedlabel.services.web.endpoints import WritePolicy
 from fedlabel.services.web.fencing import OvertakenRequestError
 from fedlabel.services.web.problems import StaleRevisionError
@@ -77,9 +78,9 @@ LOCK_TIMEOUT_SECONDS = 3.0
 """An import without a heartbeat for this long is rolled back. Safety does not depend on it."""
 _POLL_SECONDS = 0.1
 _RECOVERY_INTERVAL_SECONDS = 5.0
-_TRANSACTION_BYTES = 256 * 1024
+_TRANSACTION_BYTES = 384 * 1024
 """An expert's save can wait for one transaction of an import."""
-_SLICE_SIZE = 256
+_SLICE_SIZE = 768
 
 
 class StaleLookupError(UnavailableError):
@@ -160,19 +161,24 @@ class _ImportPlan:
             units = self._row_units[np.isin(self._row_units, units)]
             self.blocked_units = np.union1d(self.blocked_units, units)
 
-    async def create_events(self, store: Store, index: LogIndex) -> list[Assignment]:
-        units, events = self.units[~np.isin(self.units, self.blocked_units)], []
-        self._imported_count = 0
+    async def iterate_events(
+        self, store: Store, index: LogIndex
+    ) -> AsyncIterator[tuple[list[Assignment], np.ndarray]]:
+        """Yield non-empty lists of events, with their ids."""
+        units = self.units[~np.isin(self.units, self.blocked_units)]
+        event_ids, self._imported_count = create_event_ids(len(units)), 0
         for start in range(0, len(units), _SLICE_SIZE):
-            await asyncio.sleep(0)
-            part = units[start : start + _SLICE_SIZE]
+            part, events = units[start : start + _SLICE_SIZE], []
             stored = {item.frame.unit: item for item in await read_units(store, part, index)}
             weights = self._source.reduced_weights.get_weights(part).tolist()
             for unit, weight in zip(part.tolist(), weights, strict=True):
                 if event := self._create_event(unit, stored.get(unit), weight):
                     events.append(event)
                     self._imported_count += unit not in self._corrections
-        return events
+            await asyncio.sleep(0)
+            if events:
+                yield events, event_ids[: len(events)]
+                event_ids = event_ids[len(events) :]
 
     def get_result(self) -> ImportResult:
         frame_ids = (self._rows[unit][0].frame_id for unit in self.blocked_units.tolist())
@@ -320,18 +326,35 @@ class LabelImporter:
     async def _stage_events(self, lock: Item, plan: _ImportPlan, index: LogIndex) -> Writes:
         """Replace the staged pages, and return the writes that append their events."""
         await self._delete_staged_events(lock)
-        if not (events := await plan.create_events(self._store, index)):
-            return {}
-        rows, pages = await encode_events(events, create_event_ids(len(events)), index.classes)
-        await self._write_fenced(lock, {_PAGES_KEY: codec.encode(np.unique(rows["page_id"]))})
-        for writes in split_writes(pages, _TRANSACTION_BYTES):
-            await self._write_fenced(lock, writes, dict.fromkeys(writes, NEVER_WRITTEN))
-        blob = await write_changes(self._store, lock.value.decode(), Changes(rows))
+        parts = [NO_ROWS]
+        page_ids: list[int] = []
+        write: asyncio.Task[None] | None = None
+        try:
+            async for events, event_ids in plan.iterate_events(self._store, index):
+                rows, pages = await encode_events(events, event_ids, index.classes)
+                parts.append(rows)
+                page_ids += np.unique(rows["page_id"]).tolist()
+                if write:  # It has run during the encoding.
+                    await write
+                write = asyncio.create_task(self._write_pages(lock, pages, codec.encode(page_ids)))
+            if write is None:
+                return {}
+            await write
+        finally:
+            if write:
+                write.cancel()
+                write.add_done_callback(discard_result)
+        blob = await write_changes(self._store, lock.value.decode(), Changes(np.concatenate(parts)))
         return index.create_writes(lock.value.decode(), blob, is_exclusive=True)
+
+    async def _write_pages(self, lock: Item, pages: Writes, page_ids: bytes) -> None:
+        for writes in split_writes({_PAGES_KEY: page_ids, **pages}, _TRANSACTION_BYTES):
+            expected = dict.fromkeys(writes.keys() - {_PAGES_KEY}, NEVER_WRITTEN)
+            await self._write_fenced(lock, writes, expected)
 
     async def _delete_staged_events(self, lock: Item) -> None:
         if item := await self._store.get(_PAGES_KEY):
-            keys = map(format_page_key, codec.decode(item.value, np.ndarray).tolist())
+            keys = map(format_page_key, codec.decode(item.value, list[int]))
             for writes in split_writes(dict.fromkeys([*keys, _PAGES_KEY])):
                 await self._write_fenced(lock, writes)
             await delete_chunks(self._store, f"{CHUNK_PREFIX}{lock.value.decode()}/")
