@@ -5,7 +5,6 @@ of any node. It needs each of them to finish, and so the first site server alone
 """
 
 import asyncio
-import functools
 import time
 from collections import Counter
 from collections.abc import Awaitable, Callable, Collection, Sequence
@@ -158,9 +157,17 @@ class Eraser:
             return codec.decode(item.value, Erasure)
         raise NotFoundError(f"erasure {format_assignment_id(unit)} does not exist at this site")
 
-    async def run_erasures(self, release_frames: Callable[[], Awaitable[None]]) -> NoReturn:
+    async def run_erasures(
+        self,
+        release_frames: Callable[[], Awaitable[None]],
+        wait_for_round: Callable[[], Awaitable[None]],
+    ) -> NoReturn:
         """After `release_frames`, the server must log no frame that it has read earlier."""
-        advance = functools.partial(self._advance_erasures, release_frames)
+
+        async def advance() -> None:
+            await wait_for_round()  # The load of rewriting files would show in its replies.
+            await self._advance_erasures(release_frames)
+
         await run_periodically("an erasure", advance, _POLL_SECONDS)
 
     async def _advance_erasures(self, release_frames: Callable[[], Awaitable[None]]) -> None:

@@ -152,7 +152,8 @@ async def _serve_site(
         tasks.create_task(services.pool.run_maintenance(store.verify_watermarks))
         tasks.create_task(services.queue.importer.run_recovery())
         tasks.create_task(services.monitor.run_refreshes())
-        tasks.create_task(services.eraser.run_erasures(services.release_frames))
+        wait_for_round = services.participant.wait_for_punctual_round
+        tasks.create_task(services.eraser.run_erasures(services.release_frames, wait_for_round))
         tasks.create_task(prefetcher.run_passes())
         follow_log = services.participant.follow_log
         await run_periodically("following the site log", follow_log, _FOLLOW_LOG_SECONDS)

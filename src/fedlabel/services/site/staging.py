@@ -45,9 +45,9 @@ def compute_staging_seconds(
 async def wait_for_punctual_round(
     store: Store, log: ReplicatedLog[SiteState, SiteRecord], timing: TimingSettings, clock: Clock
 ) -> None:
-    """Delay an import or a correction while a round that would omit it leads up to its tick.
+    """Wait while a round leads up to its tick, and briefly after the tick.
 
-    So every label that is acknowledged before a tick enters that tick's round.
+    Imports and corrections call it, so that each one acknowledged before a tick enters that round.
     """
     pause_seconds = timing.max_lead_seconds + min(_CLOSING_SECONDS, timing.lead_seconds)
     with contextlib.suppress(TimeoutError):

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import numpy as np
 
-from fedlabel.core.federation import SECONDS_PER_DAY, TimingSettings
+from fedlabel.core.federation import TimingSettings
 from fedlabel.operations.cluster.local import ClusterSpec, LocalCluster, SiteSpec
 from fedlabel.storage.node.clock import ClockSetting
 from fedlabel.storage.node.config import Role
@@ -48,13 +48,8 @@ class BenchmarkSettings:
     cache_directory: Path | None = None
 
     def get_round_time(self, index: int) -> int:
-        """The first timed round is at midnight, so it admits uploads.
-
-        The warm-up starts the previous day, because a late start would leave a batch with fillers.
-        """
-        if index < self.warmup_round_count:
-            return MIDNIGHT - SECONDS_PER_DAY + index * ROUND_SECONDS
-        return MIDNIGHT + (index - self.warmup_round_count) * ROUND_SECONDS
+        """A later start than midnight would give the first batches fillers."""
+        return MIDNIGHT + index * ROUND_SECONDS
 
 
 def _create_site(workload: Workload, settings: BenchmarkSettings, index: int) -> SiteSpec:
