@@ -20,6 +20,10 @@ def read_frames(text):
         ("frame_id,0,1,camera", "frame_id,camera,0,1"),
         ("frame_id,0,1,camera", "frame_id,1,0,camera"),
         ("frame_id,0,1,camera", "line,0,1,frame_id"),
+        ("frame_id,0,1,camera", "ID,camera,0,1"),
+        ("frame_id,0,1,camera", "key,1,0,camera"),
+        ("frame_id,0,1,camera", "image_id,line,1,0"),
+        ("frame_id,0,1,Prüf (a) #1", "key,1,0,Prüf (a) #1"),
     ],
 )
 @pytest.mark.parametrize("row_end", ["\n", ",\n"])
@@ -36,6 +40,13 @@ def test_repeated_header_is_no_row(header, row_end):
     batch = read_frames(f"{header}\na,1,2{row_end}\ufeff{header}\nb,3,4{row_end}")
     assert (batch.frame_ids.to_pylist(), batch.rejected_count) == (["a", "b"], 0)
     assert batch.row_numbers.tolist() == [2, 4]
+
+
+def test_rows_whose_values_equal_the_numbered_columns_are_no_header():
+    batch = read_frames(
+        "frame_id,0,1,camera\na,0,1,north\nb,1,0,south\nc,2,1,camera\nd,error,0,1\n"
+    )
+    assert (batch.frame_ids.to_pylist(), batch.rejected_count) == (["a", "b", "c"], 1)
 
 
 def test_label_files_without_frame_ids_are_checked_too():

@@ -20,7 +20,8 @@ class HeaderChecker:
     """A later header must have the columns `names` at their first indices.
 
     A line is a header if any cell is the name of the key column, or if all cells of `names` are
-    names. In a feature column, any word is a name.
+    names. In a feature column, any word is a name. So is a line with all numbers of numbered
+    columns, and with another column's name or a usual name of an id.
     """
 
     def __init__(
@@ -31,6 +32,12 @@ class HeaderChecker:
         self._feature_indices = [layout.column_indices[name] for name in numeric_names]
         key = next((name for name in _KEY_COLUMNS if name in names), _KEY_COLUMNS[0])
         self._key_pattern = "(?i:{})".format(key.replace("_", r"[\s_-]*"))
+        header = [name.strip() for name in layout.header]
+        numbers = [header[index] for index in self._feature_indices]
+        self._numbers = numbers if len(numbers) > 1 and all(map(str.isdigit, numbers)) else []
+        """The names of numbered columns. They look like values, so a header needs one more sign."""
+        words = "|".join(map(re.escape, {"id", "name", *header} - {"", *numbers}))
+        self._sign_pattern = rf"^\W*(?i:\w*_id|{words})\W*$"
 
     def mask_headers(
         self, batch: pa.RecordBatch, numbers: Mapping[int, pa.Array], line_numbers: np.ndarray
@@ -47,6 +54,8 @@ class HeaderChecker:
             is_header |= np.asarray(is_key).reshape(count, len(batch)).any(axis=0)
         if not numeric:
             is_header[self._find_name_rows(batch, line_numbers)] = True
+        if self._numbers:
+            is_header[self._find_numbered_headers(batch, texts)] = True
         for row in np.flatnonzero(is_header).tolist():
             cells = {index: batch[index][row].as_py() for index in self._indices}
             self._check_names(cells, int(line_numbers[row]))
@@ -54,13 +63,32 @@ class HeaderChecker:
 
     def check_line(self, text: str, line_number: int) -> bool:
         """Return whether `text`, which has another field count than the rows, is a header."""
-        if not re.search(self._key_pattern, text) or len(text.splitlines()) > 1:
+        if not (self._numbers or re.search(self._key_pattern, text)) or len(text.splitlines()) > 1:
             return False
-        cells = split_line(text, self._layout.delimiter)
-        if not any(re.fullmatch(rf"\W*{self._key_pattern}\W*", cell) for cell in cells):
+        cells, pattern = split_line(text, self._layout.delimiter), rf"^\W*{self._key_pattern}\W*$"
+        if self._numbers and set(self._numbers) <= {cell.strip(_NAME_PADDING) for cell in cells}:
+            pattern += f"|{self._sign_pattern}"
+        if not any(re.match(pattern, cell) for cell in cells):
             return False
         self._check_names(dict(enumerate(cells)), line_number)
         return len(cells) == self._layout.header_field_count
+
+    def _find_numbered_headers(
+        self, batch: pa.RecordBatch, texts: Sequence[pa.Array]
+    ) -> np.ndarray:
+        has_sign = np.zeros(len(batch), bool)
+        for joined, count in join_short_columns(texts):
+            is_name = pc.match_substring_regex(joined, self._sign_pattern)
+            has_sign |= np.asarray(is_name).reshape(count, len(batch)).any(axis=0)
+        rows = np.flatnonzero(has_sign)
+        for name in reversed(self._numbers):
+            if len(rows):
+                columns = batch.take(rows).columns
+                matches = [
+                    pc.match_substring_regex(item, rf'^[ "]*{name}[ "]*$') for item in columns
+                ]
+                rows = rows[np.any(matches, axis=0)]
+        return rows
 
     def _find_name_rows(self, batch: pa.RecordBatch, line_numbers: np.ndarray) -> np.ndarray:
         """A row of units follows the first header directly, and error texts repeat in a row."""
