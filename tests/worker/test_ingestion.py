@@ -9,6 +9,7 @@ import pytest
 
 from fedlabel.errors import UnavailableError
 from fedlabel.services.worker.client.writes import SegmentWriter
+from fedlabel.services.worker.manifest import RECENT_UPLOAD_COUNT
 from fedlabel.services.worker.segment_log import get_log_path
 from fedlabel.services.worker.transport import CHUNK_BYTES
 from fedlabel.storage.pool.interface import PoolView
@@ -47,18 +48,23 @@ async def test_concurrent_servers_accept_each_frame_once(site: WorkerSite) -> No
     assert (await site.pools[0].get_status()).frame_count == 2400
 
 
+@pytest.mark.parametrize("later_count", [0, RECENT_UPLOAD_COUNT + 1])
 async def test_commit_with_a_lost_reply_counts_once(
-    site: WorkerSite, monkeypatch: pytest.MonkeyPatch
+    site: WorkerSite, monkeypatch: pytest.MonkeyPatch, later_count: int
 ) -> None:
     commit = site.store.commit
 
     async def commit_twice(expected: Mapping[str, int], writes: Mapping[str, bytes]) -> int | None:
+        monkeypatch.setattr(site.store, "commit", commit)
         await commit(expected, writes)
+        for seed in range(1, 1 + later_count):
+            await site.pools[1].ingest([create_batch(seed, 5)])
         return await commit(expected, writes)
 
+    await site.pools[0].get_sequence()
     monkeypatch.setattr(site.store, "commit", commit_twice)
-    await site.upload_batch(create_batch(0))
-    assert await site.pools[0].get_sequence() == 1
+    assert await site.pools[0].ingest([create_batch(0)]) == site.reference.ingest(create_batch(0))
+    assert await site.pools[0].get_sequence() == 1 + later_count
 
 
 async def test_paused_writer_cannot_commit_collected_files(

@@ -39,6 +39,8 @@ MAX_DELTA_BYTES = 4096
 MAX_MANIFEST_BYTES = MAX_TRANSACTION_BYTES - 2 * MAX_DELTA_BYTES
 REPLICA_COUNT = 2
 RECENT_UPLOAD_COUNT = 32
+_UPLOAD_NONCE_BITS = 31
+"""The higher bits of an upload id identify its `ManifestStore`."""
 EPOCH_WINDOW = 2
 """A file written in epoch e can enter the manifest only before epoch e + EPOCH_WINDOW."""
 
@@ -75,6 +77,7 @@ class Manifest(msgspec.Struct, frozen=True):
     """Fences writers against garbage collection. See `EPOCH_WINDOW`."""
     is_splitting: bool = False
     recent_upload_ids: tuple[int, ...] = ()
+    """The last of each writer, so that no other hides a commit whose reply was lost."""
     """Lets a writer recognize its own commit after a lost reply."""
     waiting_server: str | None = None
     """A site server that lost a race for a sequence. Others let it commit the next upload."""
@@ -159,6 +162,9 @@ class Manifest(msgspec.Struct, frozen=True):
         self, entries: Mapping[int, Sequence[SegmentEntry]], upload_id: int
     ) -> "Manifest":
         """Append `entries`, keyed by shard index, as the next sequence."""
+        other_ids = [
+            id_ for id_ in self.recent_upload_ids if (id_ ^ upload_id) >> _UPLOAD_NONCE_BITS
+        ]
         return replace(
             self,
             shards=tuple(
@@ -166,7 +172,7 @@ class Manifest(msgspec.Struct, frozen=True):
                 for index, shard in enumerate(self.shards)
             ),
             sequence=self.sequence + 1,
-            recent_upload_ids=(*self.recent_upload_ids, upload_id)[-RECENT_UPLOAD_COUNT:],
+            recent_upload_ids=(*other_ids, upload_id)[-RECENT_UPLOAD_COUNT:],
         )
 
 
@@ -302,6 +308,7 @@ class ManifestStore:
         self._store = store
         self._get_worker_hosts = get_worker_hosts
         self._cached: _Version | None = None
+        self._writer_id = secrets.randbits(32)
         self._update_lock = asyncio.Lock()
         self._erased_units: dict[int, np.ndarray] = {}
 
@@ -328,6 +335,9 @@ class ManifestStore:
             lambda current: replace(current, erasure_count=max(current.erasure_count, len(units)))
         )
         return units
+
+    def create_upload_id(self) -> int:
+        return self._writer_id << _UPLOAD_NONCE_BITS | secrets.randbits(_UPLOAD_NONCE_BITS)
 
     async def update(
         self,

@@ -7,7 +7,6 @@ prepared on the assumption that they commit, and is prepared again if one does n
 
 import asyncio
 import functools
-import secrets
 import time
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable, Sequence
@@ -332,7 +331,7 @@ class Ingestor:
         precondition: Precondition | None = None,
         attachment: Attachment | None = None,
     ) -> bool:
-        upload_id = secrets.randbits(63)
+        upload_id = self._manifests.create_upload_id()
         entries = defaultdict(list)
         for segment in written:
             entries[segment.shard_index].append(segment.entry)
