@@ -165,10 +165,12 @@ def _convert_features(features: ArrayLike, feature_count: int) -> np.ndarray:
             "model's order, or the table's file to predict_groups"
         )
     try:
+        if np.iscomplexobj(features):
+            raise TypeError("its values are complex")
         with np.errstate(over="ignore"):
             rows = np.atleast_2d(np.ma.asarray(features, np.float32).filled(np.nan))
     except (TypeError, ValueError) as error:
-        raise InvalidInputError(f"features is not an array of numbers: {error}") from error
+        raise InvalidInputError(f"features is not an array of real numbers: {error}") from error
     if rows.shape[1:] != (feature_count,):
         raise InvalidInputError(
             f"features has shape {rows.shape}; expected (frame_count, {feature_count})"

@@ -225,6 +225,17 @@ def test_share_that_fails_during_a_request_does_not_end_the_watcher(tmp_path, si
 
 
 @pytest.mark.usefixtures("tiny_budgets")
+def test_file_that_a_directory_replaces_is_not_retried(tmp_path, site):
+    path = write_rows(tmp_path / "day.csv", "old")
+    with watch_paths(site, [tmp_path]) as watcher:
+        watcher.run_polls(3)
+        path.unlink()
+        write_rows(path / "part.csv", "new")
+        watcher.run_polls(12)
+        assert (site.sent_ids, site.request_count) == (["old", "new"], 2)
+        assert not watcher.uploader.failed_files
+
+
 def test_large_directory_that_is_recreated_is_watched_again(tmp_path, site):
     with watch_paths(site, [tmp_path]) as watch:
         for name in "ab":

@@ -118,6 +118,9 @@ def test_similar_packs_are_found_from_a_pack_a_frame_a_file_and_a_vector(page, c
             {"p12"} if count == 11 else set()
         )
         assert all(item["frame_id"].endswith("2") for item in items)
+    for vector, message in ("1,2", "needs 8 numbers, not 2"), ("1," * 7 + "nan", "--vector: "):
+        arguments = "defects", "similar", "--vector", vector, *options
+        assert message in run_command(*arguments, expected_status=2).stderr
     with pytest.raises(InvalidInputError, match="one group"):
         operator.list_similar(batch.take_rows(np.arange(11)).encode_parquet())
     open_site_dashboard(page, cluster, "site_1")

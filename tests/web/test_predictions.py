@@ -143,7 +143,12 @@ def test_invalid_input_gets_no_verdict(cluster, operator):
             predict(encode_frames(features))
         with pytest.raises(InvalidInputError, match="no frame"):
             predict(encode_frames(features[:0]))
-    for value, message in (features, "frame 3"), (features[:, 1:], "shape"), ("a", "numbers"):
+    for value, message in [
+        (features, "frame 3"),
+        (features[:, 1:], "shape"),
+        ("a", "numbers"),
+        (features[:2] * 1j, "complex"),
+    ]:
         with pytest.raises(InvalidInputError, match=message):
             predictor.predict_features(value)
     with pytest.raises(TooLargeError):

@@ -7,7 +7,7 @@ import click
 from fedlabel.cli.connection import client_options
 from fedlabel.cli.extractor_options import ImageOptions, image_options
 from fedlabel.cli.input_files import IMAGE_SUFFIXES, require_files
-from fedlabel.cli.options import OUTPUT_FILE, create_threshold_option
+from fedlabel.cli.options import OUTPUT_FILE, FiniteFloatRange, create_threshold_option
 from fedlabel.cli.output import (
     format_table,
     format_thresholds,
@@ -17,6 +17,7 @@ from fedlabel.cli.output import (
 )
 from fedlabel.client import Client, JsonObject, Source
 
+_MAX_FLOAT32 = 3.4e38
 _COLUMNS = ("group_id", "frame_id", "prediction", "probability", "likeliest_defect", "label")
 _SIMILAR_COLUMNS = ("group_id", "frame_id", "distance", "label")
 _NUMBER_COLUMNS = ("probability", "distance")
@@ -85,6 +86,20 @@ def list_defects(
     )
 
 
+def _encode_vector(vector: str, feature_count: int) -> bytes:
+    """Return a CSV file with one row. The site's errors would name that row, not the option."""
+    texts = vector.split(",")
+    if len(texts) != feature_count:
+        raise click.UsageError(f"--vector needs {feature_count} numbers, not {len(texts)}")
+    number_type = FiniteFloatRange(-_MAX_FLOAT32, _MAX_FLOAT32)
+    try:
+        values = [number_type.convert(text, None, None) for text in texts]
+    except click.BadParameter as error:
+        raise click.UsageError(f"--vector: {error.message}") from error
+    header = ",".join(f"f{index}" for index in range(feature_count))
+    return f"{header}\n{','.join(map(str, values))}\n".encode()
+
+
 @defects.command("similar")
 @click.argument("path", type=click.Path(exists=True, path_type=Path), required=False)
 @click.option("--group-id", default="", help="The example is this group of the pool.")
@@ -113,8 +128,7 @@ def list_similar(
     source: Source | None = path
     extractor = None
     if vector:
-        header = ",".join(f"f{index}" for index in range(vector.count(",") + 1))
-        source = f"{header}\n{vector}\n".encode()
+        source = _encode_vector(vector, client.get_session()["feature_count"])
     elif images and path:
         from fedlabel.storage.tables.frames import concatenate_batches  # It loads Arrow.
 

@@ -183,6 +183,14 @@ class Scanner:
             if not isinstance(error, NotADirectoryError):
                 report_error(Path(file.path), error, self._uploader.record_failure)
             return None
+        if is_due and os.path.isdir(file.path):  # noqa: PTH112
+            self._recent_files.pop(file.path, None)
+            self._index.remove_file(file)
+            if file.directory_id == NAMED_FILES_ID:
+                self._uploader.record_failure(
+                    Path(file.path), "is a directory now; restart to watch it"
+                )
+            return None
         if wrap_version(version) == file.version:
             return version
         self._record_change(file._replace(version=wrap_version(version), failure_count=0))

@@ -34,7 +34,7 @@ class ExtractorPin(NamedTuple):
         if settings != expected:
             raise ConflictError(
                 "the federation accepts only features from the extractor "
-                f"{msgspec.json.encode(expected).decode()}; ingest the images with --extractor "
+                f"{msgspec.json.encode(expected).decode()}; give the images with --extractor "
                 "and a copy of that model"
             )
 
