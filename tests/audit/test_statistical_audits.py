@@ -80,6 +80,15 @@ def test_picks_of_a_defect_leave_the_same_fillers_in_a_small_and_a_large_pool():
     assert result.batch_count >= 2 and not result.list_violations()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LEAK-41: harmless picks fill slots")
+def test_harmless_outliers_of_one_site_do_not_show_a_defects_site():
+    options = create_options("rationed-outliers", 72, frames_per_site=12_000, feature_count=32)
+    result = audit_location(options, range(1), 1)
+    if result.batch_count < 2:
+        pytest.fail(f"only {result.batch_count} batches have closed")
+    assert result.mean_rho < MAX_RHO
+
+
 def test_location_audit_of_unequal_pools_fails_if_the_small_one_runs_out():
     result = audit_location(create_options("rationed-pools", 75, defect_count=800), range(1), 1)
     assert result.mean_rho > 1

@@ -9,7 +9,7 @@ import numpy as np
 
 from experiments.discovery.harness.pools import Pool
 from experiments.discovery.harness.sums import NOISE_STD, Aggregator, CohortLedger
-from experiments.discovery.parts.vectors import Block
+from fedlabel.core.contribution import Block
 from fedlabel.core.mechanisms.sums import (
     HistogramQuery,
     LearnerQuery,
@@ -46,9 +46,7 @@ class Split:
     statistics_share: float = 0.12
     tail_share: float = 0.11
     index_share: float = 0.0
-    """Every unit pays it for the index. It applies only if `reference_rate` is 0."""
-    reference_rate: float = 0.0
-    """This share of the units is never picked, and spends its whole cap on the index."""
+    """Every unit pays it for the cells, the feature map and the search."""
 
     @property
     def label_rho(self) -> float:
@@ -57,7 +55,7 @@ class Split:
 
     @property
     def index_rho(self) -> float:
-        return TOTAL_RHO * (1 if self.reference_rate else self.index_share)
+        return TOTAL_RHO * self.index_share
 
 
 class Alliance:
@@ -67,9 +65,7 @@ class Alliance:
         self.pool, self.split, self.day = pool, split, 0
         self.rng = np.random.default_rng([seed, 1])
         self.aggregator = Aggregator(np.random.default_rng([seed, 2]))
-        is_reference = self.rng.random(len(pool.labels), np.float32) < split.reference_rate
-        self.is_pickable = ~is_reference
-        self.is_indexed = is_reference if split.reference_rate else np.ones_like(is_reference)
+        self.is_pickable = np.ones(len(pool.labels), bool)
         self.statistics = CohortLedger(TOTAL_RHO * split.statistics_share, _MAX_DAY_COUNT)
         self.index = CohortLedger(split.index_rho, _MAX_DAY_COUNT)
         self.tail_rho = np.full(len(pool.labels), TOTAL_RHO * split.tail_share, np.float32)
@@ -102,10 +98,10 @@ class Alliance:
     def read_features(self, units: np.ndarray) -> np.ndarray:
         return self.pool.features[units].astype(np.float32, copy=False)
 
-    def sample_units(self, is_member: np.ndarray, first_day: int, rate: float) -> np.ndarray:
-        """Draw each unit of `is_member` independently."""
+    def sample_units(self, first_day: int, rate: float) -> np.ndarray:
+        """Draw each pickable unit independently."""
         rows = self.get_unit_range(first_day)
-        units = rows.start + np.flatnonzero(is_member[rows])
+        units = rows.start + np.flatnonzero(self.is_pickable[rows])
         return units if rate >= 1 else units[self.rng.random(len(units), np.float32) < rate]
 
     def open_pool_query(
@@ -124,7 +120,7 @@ class Alliance:
         first_day = math.ceil(query.first_round_index / 48)
         first_day = self.statistics.charge_cohorts(first_day, self.day, query.rho)
         if isinstance(query, SampleQuery):
-            units = self.sample_units(self.is_pickable, first_day, query.sample_rate)
+            units = self.sample_units(first_day, query.sample_rate)
 
             def compute_vectors(rows: slice) -> Sequence[Block]:
                 batch = UnitBatch(self.read_features(units[rows]), *np.zeros((3, len(units[rows]))))
@@ -175,7 +171,7 @@ class Alliance:
         self.labels = LabelBatch(*map(np.concatenate, zip(self.labels, added, strict=True)))
         self.label_weights = np.append(self.label_weights, np.full(len(units), weight))
         self.label_units = np.append(self.label_units, units)
-        self.is_pickable[units] = self.is_indexed[units] = False
+        self.is_pickable[units] = False
 
     def open_label_sum(
         self,
@@ -198,7 +194,7 @@ class Alliance:
         """Remove `count` units of the first day from the pool, before any sum has read them."""
         units = np.flatnonzero((self.pool.labels == label) & (self.pool.arrival_days == 0))
         units = self.rng.choice(units, count, replace=False)
-        self.is_pickable[units] = self.is_indexed[units] = False
+        self.is_pickable[units] = False
         return units
 
     def import_examples(self, units: np.ndarray, version: int) -> None:
@@ -213,7 +209,7 @@ class Alliance:
         rho -= self.statistics.remaining_rho.min() + self.tail_rho.min()
         label_rho = split.label_rho - self.labels.remaining_rho.min(initial=split.label_rho)
         rho += label_rho * (1 + FILLER_WEIGHT) ** 2
-        return float(max(rho, index_rho) if split.reference_rate else rho + index_rho)
+        return float(rho + index_rho)
 
     def _scan_pool(self, scorer: Scorer) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
         """Return the pickable units with their strata and scores, from 8-bit codes."""

@@ -3,7 +3,7 @@
 import numpy as np
 
 from experiments.discovery.harness.alliance import Alliance
-from experiments.discovery.harness.index_driver import IndexDriver
+from experiments.discovery.harness.cell_driver import CellDriver
 from experiments.discovery.harness.sums import NOISE_STD
 from experiments.discovery.parts import kernel_features, refit
 from experiments.discovery.parts.kernel_features import FeatureMap, Step
@@ -13,12 +13,12 @@ from fedlabel.learning.model.embedding import Embedding, embed_features, normali
 MAX_SAMPLE_COUNT = 200_000
 
 
-def fit_feature_map(alliance: Alliance, index: IndexDriver, has_kernel: bool) -> FeatureMap:
+def fit_feature_map(alliance: Alliance, index: CellDriver, has_kernel: bool) -> FeatureMap:
     """Fit on the units that have paid for the cells."""
-    count = index.cell_unit_count
+    count = index.unit_count
     landmark_count = has_kernel * kernel_features.choose_landmark_count(count)
     features = kernel_features.create_feature_map(index.embedding, index.cells, landmark_count)
-    units = alliance.sample_units(alliance.is_indexed, 0, MAX_SAMPLE_COUNT / count)
+    units = alliance.sample_units(0, MAX_SAMPLE_COUNT / count)
     for step, share in kernel_features.STEPS:
         if step == Step.LANDMARKS and not has_kernel:
             continue

@@ -6,11 +6,11 @@ import numpy as np
 
 from benchmarks.quality.dataset import compute_average_precision
 from experiments.discovery.harness.alliance import Alliance
+from experiments.discovery.harness.cell_driver import SEARCH_SHARE, CellDriver
 from experiments.discovery.harness.default_driver import CLASS_LIMIT
-from experiments.discovery.harness.index_driver import SEARCH_SHARE, IndexDriver
 from experiments.discovery.harness.sums import NOISE_STD
 from experiments.discovery.parts import search
-from experiments.discovery.parts.cells import Residuals, compute_residuals
+from fedlabel.learning.model.region_map import Residuals, compute_residuals
 
 TAIL_RHO = 0.015
 _CHUNK_ROW_COUNT = 16_384
@@ -20,7 +20,7 @@ class SearchDriver:
     """The examples are the labels of `version`. Their class and number are public."""
 
     def __init__(
-        self, alliance: Alliance, index: IndexDriver, label: int, count: int, version: int
+        self, alliance: Alliance, index: CellDriver, label: int, count: int, version: int
     ) -> None:
         self._alliance, self._index = alliance, index
         self.search = search.Search(label, np.zeros(index.embedding.direction_count))
@@ -36,7 +36,7 @@ class SearchDriver:
         index, labels = self._index, self._alliance.labels
 
         def compute_vectors(rows):
-            residuals = compute_residuals(index.cells, index.whiten_features(labels.features[rows]))
+            residuals = compute_residuals(index.cells, labels.features[rows])
             return search.compute_label_vectors(self.search, rho, residuals, labels.labels[rows])
 
         rows = np.flatnonzero(labels.versions == version)
@@ -48,7 +48,7 @@ class SearchDriver:
         rows, scores = alliance.get_unit_range(0), []
         for start in range(rows.start, rows.stop, _CHUNK_ROW_COUNT):
             residuals = index.get_residuals(slice(start, min(start + _CHUNK_ROW_COUNT, rows.stop)))
-            scores.append(np.float32(search.score_units(self.search, index.cells, residuals)))
+            scores.append(np.float32(search.score_units(self.search, residuals)))
         scores = np.concatenate(scores)
         # The other units add zero vectors.
         kept = np.flatnonzero((abs(scores) >= search.SCORE_EDGES[0]) & alliance.is_pickable[rows])
@@ -96,7 +96,6 @@ class SearchDriver:
         """Return the AP of the search's own score, for the report alone."""
         pool, index = self._alliance.pool, self._index
         if self._test_residuals is None:
-            points = index.whiten_features(pool.test_features)
-            self._test_residuals = compute_residuals(index.cells, points)
-        scores = search.score_units(self.search, index.cells, self._test_residuals)
+            self._test_residuals = compute_residuals(index.cells, pool.test_features)
+        scores = search.score_units(self.search, self._test_residuals)
         return round(compute_average_precision(pool.test_labels == self.search.label, scores), 3)

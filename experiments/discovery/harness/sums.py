@@ -7,7 +7,7 @@ from collections.abc import Callable, Sequence
 import numpy as np
 import scipy.sparse
 
-from experiments.discovery.parts.vectors import Block, IndexedRows
+from fedlabel.core.contribution import Block, IndexedRows
 
 NOISE_STD = math.sqrt(9 / 7)
 """Of nine sites, of which two may collude."""
@@ -22,7 +22,9 @@ def _compute_rho(block: Block) -> np.ndarray:
 def _sum_block(block: Block, scales: np.ndarray) -> np.ndarray:
     if isinstance(block, IndexedRows):
         values = scales.astype(block.rows.dtype), block.indices, np.arange(len(scales) + 1)
-        return (scipy.sparse.csc_array(values, (block.row_count, len(scales))) @ block.rows).ravel()
+        return (
+            scipy.sparse.csc_array(values, (block.index_count, len(scales))) @ block.rows
+        ).ravel()
     return ((block.left * scales[:, None].astype(block.left.dtype)).T @ block.right).ravel()
 
 

@@ -9,14 +9,12 @@ import numpy as np
 
 from benchmarks.quality.dataset import compute_average_precision
 from experiments.discovery.harness.alliance import FILLER_WEIGHT, TOTAL_RHO, Alliance, Split
+from experiments.discovery.harness.cell_driver import CellDriver
 from experiments.discovery.harness.default_driver import PICK_COUNT, DefaultDriver
-from experiments.discovery.harness.index_driver import IndexDriver
 from experiments.discovery.harness.pools import Pool
 from experiments.discovery.harness.refit_driver import RefitDriver, fit_feature_map
 from experiments.discovery.harness.search_driver import SearchDriver
-from experiments.discovery.parts.regions import limit_test_count
 from fedlabel.learning.model.classifier import Classifier, compute_logits, predict_probabilities
-from fedlabel.learning.model.components import Components
 from fedlabel.learning.model.embedding import Embedding
 from fedlabel.learning.sections import read_section
 from fedlabel.learning.selection.default_strategy import FILLER_LOGIT
@@ -28,8 +26,6 @@ FALSE_ALARM_RATE = 0.001
 @dataclass(frozen=True)
 class Variant:
     split: Split = field(default_factory=Split)
-    max_test_count: float = 0
-    """The most picks of a batch that test regions. With 0, no leaves are fitted."""
     refit_columns: Literal["plain", "whitened", "kernel"] | None = None
     refit_interval: int = 6
     refit_share: float = 0.8
@@ -39,7 +35,6 @@ class Variant:
     example_count: int = 5
     example_day: int = 1
     has_search: bool = True
-    has_pseudo_labels: bool = True
     options: Mapping[str, float] = field(default_factory=dict)
     """Hyperparameters of the default learner."""
 
@@ -73,17 +68,13 @@ class _Trial:
         self._driver.fit_encoder()
         self._embedding = read_section(self._driver.state, Embedding)
         has_index = variant.split.index_rho > 0
-        self.index = IndexDriver(self.alliance, self._embedding) if has_index else None
+        self.index = CellDriver(self.alliance, self._embedding) if has_index else None
         self.searcher: SearchDriver | None = None
         self._refitter: RefitDriver | None = None
-        self._found_classes = np.zeros(0, int)
-        """Those that the default learner confirmed before a region or an example named them."""
 
     def run_day(self, working_day: int) -> dict[str, Any]:
         alliance, variant, pool = self.alliance, self._variant, self.alliance.pool
         alliance.day = working_day + 2 * (working_day // 5)
-        if self.index and (variant.max_test_count or not working_day):
-            self.index.update_index(variant.max_test_count > 0)
         if variant.refit_columns and not working_day:
             columns = variant.refit_columns
             features = None
@@ -119,17 +110,13 @@ class _Trial:
 
     def _label_batch(self) -> tuple[np.ndarray, int]:
         """Return the full-weight picks, and how many of them the default learner was to draw."""
-        alliance, driver, variant = self.alliance, self._driver, self._variant
+        alliance, driver = self.alliance, self._driver
         picks, count, version = np.zeros(0, int), float(PICK_COUNT), driver.version + 1
         is_searching = self.searcher and self.searcher.is_running
         if is_searching:
             self.index.encode_units()
             picks = self.searcher.draw_picks()
             count -= self.searcher.expected_pick_count
-        if variant.max_test_count:
-            max_count = min(self._limit_test_count(), count / 2)
-            picks = np.union1d(picks, self.index.draw_tests(driver.export_classifier(), max_count))
-            count -= self.index.expected_pick_count
         picks = np.union1d(picks, driver.draw_picks(round(count)))
         alliance.add_labels(picks, 1, version)
         pool_count = read_section(driver.state, PoolSummary).unit_count
@@ -137,16 +124,7 @@ class _Trial:
         alliance.add_labels(fillers, FILLER_WEIGHT, version)
         if is_searching:
             self.searcher.apply_labels(version)
-        if variant.max_test_count:
-            self.index.name_regions(version, variant.has_pseudo_labels)
         return picks, round(count)
-
-    def _limit_test_count(self) -> float:
-        components = read_section(self._driver.state, Components)
-        named_classes = np.append(self.index.named_classes, self._variant.example_label)
-        classes = np.setdiff1d(components.classes[components.is_confirmed], named_classes)
-        self._found_classes = np.union1d(self._found_classes, classes)
-        return limit_test_count(self._variant.max_test_count, len(self._found_classes))
 
 
 def run_trial(pool: Pool, variant: Variant, seed: int, day_count: int) -> dict[str, Any]:
@@ -159,7 +137,6 @@ def run_trial(pool: Pool, variant: Variant, seed: int, day_count: int) -> dict[s
     return {
         "days": days,
         "max_rho": rho,
-        "named_regions": trial.index.named_regions if trial.index else [],
         "search_purity": trial.searcher and trial.searcher.pseudo_label_purity,
         "sum_counts": aggregator.sum_counts,
         "value_counts": aggregator.value_counts,

@@ -11,9 +11,8 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from experiments.discovery.parts.cells import Cells, compute_residuals
-from experiments.discovery.parts.vectors import Block, IndexedRows, clip_rows, create_directions
-from fedlabel.core.contribution import OuterProduct
+from fedlabel.core.contribution import Block, IndexedRows, OuterProduct
+from fedlabel.learning.index.cells import create_directions
 from fedlabel.learning.model.embedding import (
     Embedding,
     compress_features,
@@ -22,6 +21,7 @@ from fedlabel.learning.model.embedding import (
     normalize_rows,
     whiten_compressed,
 )
+from fedlabel.learning.model.region_map import Cells, clip_rows, compute_residuals
 
 MAX_LANDMARK_COUNT = 64
 UNITS_PER_LANDMARK = 2000
@@ -71,7 +71,7 @@ def _compute_columns(
     """Return the columns before whitening, the units' directions, and whether each is novel."""
     compressed = compress_features(features.embedding, raw)
     whitened = whiten_compressed(features.embedding, compressed)
-    novelties = compute_residuals(features.cells, whitened).novelties
+    novelties = compute_residuals(features.cells, raw).novelties
     directions = normalize_rows(whitened)
     columns = [
         *compute_columns(features.embedding, compressed, whitened),
@@ -84,7 +84,7 @@ def _compute_columns(
 
 def map_features(features: FeatureMap, raw: np.ndarray) -> np.ndarray:
     """Return rows with a norm of at most 1. The last column is constant."""
-    rows = clip_rows((_compute_columns(features, raw)[0] - features.means) @ features.whitening)
+    rows = clip_rows((_compute_columns(features, raw)[0] - features.means) @ features.whitening, 1)
     rows = np.pad(rows, ((0, 0), (0, 1)), constant_values=BIAS_GAIN)
     return np.asarray(rows / math.hypot(1, BIAS_GAIN))
 
@@ -100,7 +100,7 @@ def compute_fit_vectors(
         return [IndexedRows(indices, amplitudes * directions, len(features.landmarks))]
     if step == Step.COVARIANCE:
         rows = np.pad(columns, ((0, 0), (0, 1)), constant_values=2 * BIAS_GAIN)
-        rows = clip_rows(rows, _CLIP_NORM)
+        rows = clip_rows(rows / _CLIP_NORM, 1)
         return [OuterProduct(amplitudes * rows, rows)]
     squares = compute_squared_norms((columns - features.means) @ features.whitening)
     angles = _RADIANS_PER_LOG_NORM * np.log(np.clip(squares, 1e-5, 1e5))

@@ -8,9 +8,9 @@ import math
 import msgspec
 import numpy as np
 
-from experiments.discovery.parts.vectors import clip_rows
 from fedlabel.core.contribution import OuterProduct
 from fedlabel.learning.model.classifier import Classifier, compute_logits, compute_softmax
+from fedlabel.learning.model.region_map import clip_rows
 
 STEP_COUNT = 12
 BASE_GAIN = 0.7
@@ -59,7 +59,7 @@ def compute_gradient_vectors(
     truths = probabilities * np.where(is_own, 1 - _ERROR_RATE, _ERROR_RATE / logits.shape[1])
     residuals = (truths / truths.sum(axis=1, keepdims=True) - probabilities)[:, 1:]
     amplitudes = np.sqrt(2 * max_rho) / math.hypot(1, _MASS_GAIN)
-    residuals = amplitudes[:, None] * clip_rows(residuals, _SATURATED_RESIDUAL)
+    residuals = amplitudes[:, None] * clip_rows(residuals / _SATURATED_RESIDUAL, 1)
     masses = np.full((len(labels), 1), _MASS_GAIN)
     return [OuterProduct(columns, residuals), OuterProduct(masses, abs(residuals))]
 

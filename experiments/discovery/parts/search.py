@@ -9,10 +9,9 @@ import math
 import msgspec
 import numpy as np
 
-from experiments.discovery.parts.cells import Cells, Residuals, assign_bands
-from experiments.discovery.parts.leaves import convert_cosines, convert_scores
-from experiments.discovery.parts.vectors import IndexedRows
-from fedlabel.core.contribution import OuterProduct
+from fedlabel.core.contribution import IndexedRows, OuterProduct
+from fedlabel.learning.index.axes import convert_to_cosines, convert_to_scores
+from fedlabel.learning.model.region_map import Residuals
 
 LABEL_SHARE = 0.95
 """Of a label's budget."""
@@ -54,7 +53,7 @@ class Search(msgspec.Struct, frozen=True):
 
 def estimate_alignment(search: Search) -> float:
     """Return the expected cosine between the search's direction and that of its class."""
-    signal = search.power * convert_scores(_DEFECT_SCORE, len(search.sums)) ** 2
+    signal = search.power * convert_to_cosines(_DEFECT_SCORE, len(search.sums)) ** 2
     return math.sqrt(signal / (signal + len(search.sums)))
 
 
@@ -88,8 +87,8 @@ def start_search(
 def apply_label_sum(search: Search, total: np.ndarray, label_signal: float) -> Search:
     """The picks lie along the direction that chose them. So that part of `total` counts them."""
     direction, width = search.compute_direction(), len(total)
-    signal = max(total @ direction - _COUNT_MARGIN, 0) / convert_scores(_SELECTED_SCORE, width)
-    unbiased = signal * estimate_alignment(search) * convert_scores(_DEFECT_SCORE, width)
+    signal = max(total @ direction - _COUNT_MARGIN, 0) / convert_to_cosines(_SELECTED_SCORE, width)
+    unbiased = signal * estimate_alignment(search) * convert_to_cosines(_DEFECT_SCORE, width)
     total = total + (unbiased - total @ direction) * direction
     return Search(
         search.label,
@@ -101,11 +100,11 @@ def apply_label_sum(search: Search, total: np.ndarray, label_signal: float) -> S
     )
 
 
-def score_units(search: Search, cells: Cells, residuals: Residuals) -> np.ndarray:
+def score_units(search: Search, residuals: Residuals) -> np.ndarray:
     """A score is negative on the far side of the pool, where the class is not."""
     cosines = residuals.directions @ search.compute_direction()
-    bonuses = _BAND_BONUSES[assign_bands(cells, residuals.novelties)]
-    return np.asarray(np.copysign(convert_cosines(cosines, len(search.sums)) + bonuses, cosines))
+    bonuses = _BAND_BONUSES[residuals.bands]
+    return np.asarray(np.copysign(convert_to_scores(cosines, len(search.sums)) + bonuses, cosines))
 
 
 def compute_histogram_vectors(rho: float, scores: np.ndarray) -> list[IndexedRows]:

@@ -2,7 +2,8 @@ import numpy as np
 import pytest
 
 from experiments.discovery.harness.sums import NOISE_STD, Aggregator
-from experiments.discovery.parts import cells as cell_fit
+from fedlabel.learning.index import cells as cell_fit
+from fedlabel.learning.model.embedding import Embedding
 
 WIDTH = 16
 DEFECT_COUNT = 300
@@ -38,12 +39,14 @@ def is_defect(points):
 
 @pytest.fixture
 def cells(points, open_sum):
-    fitted = cell_fit.create_cells(WIDTH, 20_000)
+    ones = np.ones(WIDTH, np.float32)
+    embedding = Embedding(0 * ones, 100 * ones, 100 * np.diag(ones), 0 * ones)
+    fitted = cell_fit.create_cells(embedding, 20_000)
     for step, share in cell_fit.STEPS:
 
         def compute_vectors(rows, fitted=fitted, step=step, rho=0.05 * share):
-            return cell_fit.compute_cell_vectors(fitted, step, rho, points[rows])
+            return [cell_fit.compute_vectors(fitted, step, (2 * rho) ** 0.5, points[rows])]
 
         total = open_sum(compute_vectors, len(points), 0.05 * share)
-        fitted = cell_fit.apply_cell_sum(fitted, step, total)
+        fitted = cell_fit.apply_sum(fitted, step, total)
     return fitted

@@ -2,13 +2,10 @@ import numpy as np
 
 from benchmarks.quality.dataset import compute_average_precision
 from experiments.discovery.parts import kernel_features, refit
-from fedlabel.learning.model.embedding import Embedding
 
 
 def fit_feature_map(cells, points, open_sum):
-    ones = np.ones(points.shape[1], np.float32)
-    embedding = Embedding(0 * ones, 100 * ones, 100 * np.diag(ones), 0 * ones)
-    features = kernel_features.create_feature_map(embedding, cells, 16)
+    features = kernel_features.create_feature_map(cells.embedding, cells, 16)
     for step, share in kernel_features.STEPS:
 
         def compute_vectors(rows, features=features, step=step, rho=0.03 * share):

@@ -1,17 +1,17 @@
 import numpy as np
 import pytest
 
-from experiments.discovery.parts import cells as cell_fit
 from experiments.discovery.parts import search
+from fedlabel.learning.model.region_map import Residuals, compute_residuals
 
 
 def test_one_batch_improves_a_noisy_direction(cells, points, is_defect, open_sum):
-    residuals = cell_fit.compute_residuals(cells, points)
+    residuals = compute_residuals(cells, points)
     true_direction = search.Search(1, residuals.directions[is_defect].sum(0)).compute_direction()
     noise = np.eye(len(true_direction))[5]
     started = search.start_search(1, 3 * true_direction + 4 * noise, 4, 1.0)
-    picks = np.argsort(-search.score_units(started, cells, residuals))[:100]
-    picked = cell_fit.Residuals(*(column[picks] for column in residuals))
+    picks = np.argsort(-search.score_units(started, residuals))[:100]
+    picked = Residuals(*(column[picks] for column in residuals))
     vectors = search.compute_label_vectors(started, 0.45, picked, 1 * is_defect[picks])
     updated = search.apply_label_sum(started, open_sum(lambda _: vectors, 100, 0.45), 0.84)
     assert started.compute_direction() @ true_direction < 0.7

@@ -20,11 +20,11 @@ def create_pool():
 
 
 def test_all_parts_together_learn_within_the_cap():
-    variant = replace(VARIANTS["all"], example_label=2, refit_interval=3)
+    variant = replace(VARIANTS["kernel_refit"], example_label=2, refit_interval=3)
     result = run_trial(create_pool(), variant, 0, 3)
     assert min(result["days"][-1]["precisions"]) > 0.8
     assert 0.9 < result["max_rho"] <= TOTAL_RHO
-    assert {"leaf_step", "region_labels", "search_labels", "refit"} <= set(result["sum_counts"])
+    assert {"index_cells", "search_labels", "refit"} <= set(result["sum_counts"])
 
 
 def test_default_split_leaves_a_label_57_percent():

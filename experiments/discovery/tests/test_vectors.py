@@ -4,40 +4,35 @@ import numpy as np
 import pytest
 
 from experiments.discovery.harness.sums import NOISE_STD, Aggregator, CohortLedger
-from experiments.discovery.parts import cells as cell_fit
-from experiments.discovery.parts import kernel_features, leaves, refit, regions, search
-from experiments.discovery.parts.vectors import IndexedRows, clip_rows
+from experiments.discovery.parts import kernel_features, refit, search
 from fedlabel.core import accounting
-from fedlabel.core.contribution import sum_contributions
+from fedlabel.core.contribution import IndexedRows, OuterProduct, sum_contributions
+from fedlabel.learning.model.region_map import clip_rows, compute_residuals
 from fedlabel.learning.training.encoder_fitting import create_encoder_fit
 
 RHO = 0.02
 
 
 def expand_vectors(blocks):
-    blocks = [b.to_outer_product() if isinstance(b, IndexedRows) else b for b in blocks]
+    blocks = [
+        OuterProduct(np.eye(b.index_count)[b.indices], b.rows) if isinstance(b, IndexedRows) else b
+        for b in blocks
+    ]
     return np.hstack([np.einsum("ij,ik->ijk", *b).reshape(len(b.left), -1) for b in blocks])
 
 
 def list_vectors(cells, points, labels):
-    width, residuals = points.shape[1], cell_fit.compute_residuals(cells, points)
-    axes, table = leaves.create_axes(width), regions.create_regions(cells, 3)
+    width, residuals = points.shape[1], compute_residuals(cells, points)
     features = kernel_features.create_feature_map(create_encoder_fit(width).draft, cells, 8)
-    indices, _ = regions.assign_regions(table, cells, residuals)
     target = search.Search(1, np.ones(width))
-    columns, max_rho = clip_rows(points), np.full(len(points), RHO)
+    columns, max_rho = clip_rows(points, 1), np.full(len(points), RHO)
     queries = [
-        *(cell_fit.compute_cell_vectors(cells, step, RHO, points) for step in cell_fit.Step),
         *(
             kernel_features.compute_fit_vectors(features, step, RHO, 4 * points)
             for step in kernel_features.Step
         ),
-        leaves.compute_step_vectors(cells, axes, 0, RHO, residuals),
-        leaves.compute_histogram_vectors(cells, axes, RHO, residuals),
-        regions.compute_count_vectors(table, RHO, indices),
-        regions.compute_label_vectors(np.ones(len(table.shares)), 3, RHO, indices, labels),
         search.compute_label_vectors(target, RHO, residuals, labels),
-        search.compute_histogram_vectors(RHO, search.score_units(target, cells, residuals)),
+        search.compute_histogram_vectors(RHO, search.score_units(target, residuals)),
         refit.compute_gradient_vectors(points[:, :2], columns, labels, max_rho),
     ]
     return list(map(expand_vectors, queries))
@@ -58,7 +53,7 @@ def test_aggregator_matches_the_exact_sum_and_charges():
     total, costs = Aggregator(np.random.default_rng(1)).open_sum("", lambda _: [block], max_rho)
     total -= NOISE_STD * np.random.default_rng(1).standard_normal(20)
     max_charges = np.array(list(map(accounting.rho_to_charge, max_rho)))
-    expected, charges = sum_contributions([block.to_outer_product()], max_charges)
+    expected, charges = sum_contributions([block], max_charges)
     np.testing.assert_allclose(total, expected / accounting.NOISE_STD, atol=0.005)
     np.testing.assert_allclose(costs, accounting.charge_to_rho(charges), rtol=0.02)
 

@@ -12,7 +12,7 @@ import msgspec
 from tqdm import tqdm
 
 from fedlabel.cli.cadence import describe_cadence
-from fedlabel.cli.options import COUNT, OptionTable, settings_options
+from fedlabel.cli.options import COUNT, FiniteFloatRange, OptionTable, settings_options
 from fedlabel.cli.output import print_progress, print_result
 from fedlabel.core.federation import DEFAULT_PRIVACY, Allocation
 from fedlabel.learning.cadence import forecast_cadence
@@ -40,6 +40,11 @@ _OPTIONS: OptionTable = {
     "--rounds": ("round_count", COUNT, "Number of rounds, if not the scenario's."),
     "--seed": ("seed", int, "Seed of the experts' errors and of in-process noise."),
     "--strategy": ("strategy", str, "default, margin, random or a plugin's name."),
+    "--region-test-share": (
+        "region_test_share",
+        FiniteFloatRange(0, 0.6),
+        "The most picks that test regions of the index, such as 0.4. With 0, none is fitted.",
+    ),
     "--allocation": (
         "allocation",
         click.Choice(get_args(Allocation)),

@@ -192,11 +192,15 @@ class DefaultLearner:
 
     def compute_pick_probabilities(self, state: LearnerState, batch: UnitBatch) -> np.ndarray:
         probabilities = self._selector.compute_probabilities(state, batch)
-        return self._discovery.replace_probabilities(state, batch, probabilities)
+        tested = self._discovery.compute_chances(state, batch)
+        probabilities[tested.rows] = tested.probabilities
+        return probabilities
 
     def compute_filler_weights(self, state: LearnerState, batch: UnitBatch) -> np.ndarray:
-        is_tested = self._discovery.mark_tested_units(state, batch.features)
-        return np.where(is_tested, 0, self._selector.compute_filler_weights(state, batch))
+        weights = self._selector.compute_filler_weights(state, batch)
+        tested = self._discovery.compute_chances(state, batch)
+        weights[tested.rows] = tested.filler_weights
+        return weights
 
     def export_classifier(self, state: LearnerState) -> Classifier:
         embedding, components = read_section(state, Embedding), read_section(state, Components)

@@ -50,14 +50,18 @@ def convert_to_cosines(scores: np.ndarray, direction_count: int) -> np.ndarray:
     return np.asarray(np.sqrt(-np.expm1(-np.square(scores) / max(direction_count - 1.5, 1))))
 
 
+def convert_to_scores(cosines: np.ndarray, direction_count: int) -> np.ndarray:
+    logs = np.log(np.maximum(1 - cosines * cosines, 1e-6))
+    return np.asarray(np.sqrt(-max(direction_count - 1.5, 1) * logs))
+
+
 def _assign_axes(
     sums: np.ndarray, residuals: Residuals
 ) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
     """Return each unit's axis, its score, and whether it lies at the negative end."""
     leaves = Leaves(normalize_rows(sums), AXIS_BANDS, np.zeros(len(sums)))
     axes, cosines = find_leaves(leaves, residuals, is_two_sided=True)
-    logs = np.log(np.maximum(1 - cosines * cosines, 1e-6))
-    return np.maximum(axes, 0), np.sqrt(-max(sums.shape[1] - 1.5, 1) * logs), cosines < 0
+    return np.maximum(axes, 0), convert_to_scores(cosines, sums.shape[1]), cosines < 0
 
 
 def compute_step_vectors(

@@ -1,6 +1,7 @@
 """The index's part in the default learner's rounds. docs/learning.md describes it."""
 
 import math
+from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
@@ -16,6 +17,7 @@ from fedlabel.core.mechanisms.sums import (
 )
 from fedlabel.learning.hyperparameters import Hyperparameters
 from fedlabel.learning.index import fitting, surveys, testing
+from fedlabel.learning.index.evidence import FIRST_PICK_COUNT
 from fedlabel.learning.index.fitting import QUERY_PREFIX, IndexFit
 from fedlabel.learning.index.pseudo_labels import add_pseudo_labels
 from fedlabel.learning.index.regions import RegionTable
@@ -45,11 +47,21 @@ from fedlabel.learning.training.statistics import Statistics
 
 TESTED_LABELS_NAME = "tested_labels"
 LABEL_SHARE = 0.75
-"""Of its budget, which a test's label spends at once on the count of its region and class."""
+"""Of its budget, which a test's defect label spends at once on the count of its region and class."""
 ENCODER_FACTOR = 0.3
 """Of an encoder fit's budget, if its units are numerous enough to pay for an index too."""
 _FETCHED_COUNT = 40
 """The units of a tested region from which a draw picks."""
+_FIRST_TEST_PRIORITY = 30
+"""A site with too many picks cuts ordinary ones, then first tests, and those of a class last."""
+
+
+class TestChances(NamedTuple):
+    """Only a test may pick these rows, so that its labels are a random sample of their region."""
+
+    rows: np.ndarray
+    probabilities: np.ndarray
+    filler_weights: np.ndarray
 
 
 class Discovery:
@@ -146,8 +158,12 @@ class Discovery:
     def compute_label_vectors(
         self, state: LearnerState, batch: LabelBatch, is_new: np.ndarray
     ) -> tuple[IndexedRows, LabelBatch]:
-        """Also return `batch` with the budgets that are left. Only tests pick in their regions."""
-        rows, class_count = read_section(state, RegionTests).rows, self._settings.class_count
+        """Also return `batch` with the budgets that are left.
+
+        Normal labels are not counted, as a shortfall would show that their site has cut its picks.
+        """
+        rows, class_count = read_section(state, RegionTests).rows, self._settings.class_count - 1
+        is_new = is_new & (batch.labels > 0)
         positions = np.full(len(is_new), -1)
         positions[is_new] = _find_positions(state, rows.surveys.regions, batch.features[is_new])
         is_counted = (positions >= 0) & rows.is_active[positions]
@@ -155,7 +171,7 @@ class Discovery:
             is_counted * LABEL_SHARE * np.minimum(batch.remaining_rho, self._settings.training_rho)
         )
         block = IndexedRows(
-            is_counted * (positions * class_count + batch.labels),
+            is_counted * (positions * class_count + batch.labels - 1),
             np.sqrt(2 * rho)[:, None],
             len(rows.is_active) * class_count,
         )
@@ -165,7 +181,7 @@ class Discovery:
         self, state: LearnerState, context: RoundContext, total: np.ndarray
     ) -> tuple[LearnerState, np.ndarray]:
         """Read the end of `total`, and also return the rest."""
-        tests, class_count = read_section(state, RegionTests), self._settings.class_count
+        tests, class_count = read_section(state, RegionTests), self._settings.class_count - 1
         total, counts = np.split(total, [-len(tests.rows.is_active) * class_count])
         tests = testing.apply_label_counts(
             tests,
@@ -233,29 +249,22 @@ class Discovery:
         count = min(plan.expected_count + float(tests.rows.planned_counts.sum()), max_count)
         return plan._replace(tails=_add_tested_regions(plan.tails, tests), expected_count=count)
 
-    def mark_tested_units(self, state: LearnerState, features: np.ndarray) -> np.ndarray:
-        """Only a test may pick these, so that its labels are a random sample of their region."""
+    def compute_chances(self, state: LearnerState, batch: UnitBatch) -> TestChances:
         if not self._has_active_tests(state):
-            return np.zeros(len(features), np.bool_)
-        rows = read_section(state, RegionTests).rows
-        return _find_positions(state, rows.surveys.regions[rows.is_active], features) >= 0
-
-    def replace_probabilities(
-        self, state: LearnerState, batch: UnitBatch, probabilities: np.ndarray
-    ) -> np.ndarray:
-        """Return the strategy's `probabilities`, with those of the tests in their regions."""
-        if not (is_tested := self.mark_tested_units(state, batch.features)).any():
-            return probabilities
-        features, strata, scores, _ = (column[is_tested] for column in batch)
-        tests, probabilities = read_section(state, RegionTests), probabilities.copy()
+            return TestChances(np.zeros(0, np.int64), np.zeros(0), np.zeros(0))
+        tests, region_map = read_section(state, RegionTests), self.get_region_map(state)
+        positions = _find_positions(state, tests.rows.surveys.regions, batch.features)
+        rows = np.flatnonzero((positions >= 0) & tests.rows.is_active[positions])
+        features, strata, scores, _ = (column[rows] for column in batch)
         tails = _add_tested_regions(read_section(state, TailSample).tails, tests)
-        rates = compute_listing_rates(self.get_region_map(state), tails, strata, scores, features)
-        pick_rates = tests.rows.planned_counts / (tests.rows.surveys.shares * tests.pool_count)
-        pick_rates = pick_rates[_find_positions(state, tests.rows.surveys.regions, features)]
+        listing_rates = compute_listing_rates(region_map, tails, strata, scores, features)
+        pick_counts = tests.rows.planned_counts[positions[rows]]
+        unit_counts = tests.pool_count * tests.rows.surveys.shares[positions[rows]] * listing_rates
         embedded = embed_features(read_section(state, Embedding), features)
         is_explained = surveys.mark_explained_rows(read_section(state, Components), embedded)
-        probabilities[is_tested] = np.minimum(pick_rates / rates, 1) * ~is_explained
-        return probabilities
+        probabilities = np.minimum(pick_counts / unit_counts, 1) * ~is_explained
+        weights = probabilities * (pick_counts <= FIRST_PICK_COUNT) / _FIRST_TEST_PRIORITY
+        return TestChances(rows, probabilities, weights)
 
     def _has_table(self, state: LearnerState) -> bool:
         return bool(self._max_share) and has_section(state, RegionTable)

@@ -37,14 +37,13 @@ def _compute_count_likelihoods(counts: np.ndarray, means: np.ndarray, std: float
 def compute_log_likelihoods(
     pick_counts: np.ndarray, label_counts: np.ndarray, count_std: float
 ) -> np.ndarray:
-    """`label_counts` has a row for each region, with a noisy count for each class.
+    """`label_counts` has a row for each region, with a noisy count for each defect class.
 
     Far more labels than picks are an import, which is no random sample, and give no evidence.
     """
     means, counts = pick_counts[:, None, None], label_counts[..., None]
-    purities = np.append(_ERROR_RATE / (label_counts.shape[1] - 1), PURITIES)
-    logs = _compute_count_likelihoods(counts[:, 1:], means * purities, count_std)
-    logs += _compute_count_likelihoods(counts[:, :1], means * (1 - purities), count_std)
+    purities = np.append(_ERROR_RATE / label_counts.shape[1], PURITIES)
+    logs = _compute_count_likelihoods(counts, means * purities, count_std)
     max_counts = pick_counts + _MAX_EXCESS_STDS * np.sqrt(pick_counts + count_std**2)
     is_sample = label_counts.max(axis=1) < max_counts
     return np.asarray((logs[..., 1:] - logs[..., :1]) * is_sample[:, None, None])

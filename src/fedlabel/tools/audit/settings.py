@@ -6,7 +6,7 @@
 import asyncio
 import dataclasses
 from collections.abc import Sequence
-from typing import Any, TypeVar
+from typing import Any, Literal, TypeVar
 
 import numpy as np
 from msgspec.structs import replace
@@ -52,6 +52,8 @@ class Setting:
     """Ordinary absences and forgotten frames, at all sites."""
     is_undiscovered: bool = False
     """The defect's features are those of normal frames, so that only chance picks it."""
+    own_frames: Literal["outliers", "clusters"] | None = None
+    """Harmless frames that only `site_0` has. With clusters, the defect is one more of them."""
     open_frame_rate: float = 0.0
     cancellation_rate: float = 0.0
     """Both are chances in each round, at the site from which the removal audit takes a unit."""
@@ -110,9 +112,17 @@ def _create_profile_settings(profile: str) -> dict[str, Setting]:
         f"{profile}-absences": Setting(scenario, has_absences=True),
         f"{profile}-stops": Setting(_add_early_stops(scenario)),
         f"{profile}-pools": Setting(_shrink_pool(scenario)),
+        f"{profile}-outliers": Setting(scenario, own_frames="outliers"),
+        f"{profile}-clusters": Setting(scenario, own_frames="clusters"),
         f"{profile}-undiscovered": Setting(scenario, is_undiscovered=True),
         f"{profile}-pools-undiscovered": Setting(_shrink_pool(scenario), is_undiscovered=True),
     }
+
+
+def _move_to_clusters(features: np.ndarray, center_seed: int, cluster_count: int) -> np.ndarray:
+    """Return compact clusters of standard normal `features`, at about their usual norm."""
+    centers = np.random.default_rng(center_seed).normal(size=(cluster_count, features.shape[1]))
+    return np.asarray(0.6 * features + centers[np.arange(len(features)) % cluster_count])
 
 
 _EQUAL, _SLOW = create_scenario([30] * 4), create_scenario([8, 52, 30, 30])
@@ -151,14 +161,16 @@ class WorldOptions:
     """Added to the last feature of every frame of `site_1`, in standard deviations."""
     feature_count: int = 48
     strategy: str = "default"
+    region_test_share: float = 0.0
     frame_seconds: float | None = None
     """Declared by every site. Unless they are paced, experts need a mean of 60 s for a defect."""
 
     @property
     def is_symmetric(self) -> bool:
-        """Whether the suspects have equal volumes and cameras, so that they can exchange pools."""
-        volumes = SETTINGS[self.setting].volumes
-        return volumes[0] == volumes[1] and not self.camera_offset
+        """Whether the suspects have equal volumes and frames, so that they can exchange pools."""
+        setting = SETTINGS[self.setting]
+        has_own_frames = self.camera_offset or setting.own_frames
+        return setting.volumes[0] == setting.volumes[1] and not has_own_frames
 
     def create_alliance(
         self, kind: type[_Alliance], seed: int, runner: asyncio.Runner
@@ -166,7 +178,10 @@ class WorldOptions:
         setting, width = SETTINGS[self.setting], self.feature_count
         scenario = replace(setting.scenario, round_count=self.round_count, feature_count=width)
         scenario = add_ordinary_absences(scenario, seed) if setting.has_absences else scenario
-        federation = create_federation(scenario, SimulationOptions(strategy=self.strategy))
+        options = SimulationOptions(
+            strategy=self.strategy, region_test_share=self.region_test_share
+        )
+        federation = create_federation(scenario, options)
         members = (replace(item, frame_seconds=self.frame_seconds) for item in federation.members)
         federation = replace(federation, members=tuple(members))
         return kind(scenario, seed, runner, has_barrier=self.has_barrier, federation=federation)
@@ -200,7 +215,10 @@ class World:
                 names[:2] = reversed(SUSPECTS)
             for name, volume in zip(names, setting.volumes, strict=True):
                 count = options.frames_per_site * volume // _VOLUME
-                self._ingest(name, draw_ordinary_frames(count, generator, width))
+                frames = draw_ordinary_frames(count, generator, width)
+                if name == SUSPECTS[0] and setting.own_frames:
+                    self._change_normal_frames(frames)
+                self._ingest(name, frames)
             self._ingest_defects(options.defect_count - _ARRIVAL_DAY_COUNT * daily_count, 0)
         if daily_count and day < _ARRIVAL_DAY_COUNT:
             site = setting.scenario.sites[SUSPECTS.index(self._holder)]
@@ -218,11 +236,21 @@ class World:
             ]
             alliance.run(self._sites[self._holder].queue.import_labels(labeled))
 
+    def _change_normal_frames(self, frames: FrameBatch) -> None:
+        rows = np.flatnonzero([parse_label(id_) == NORMAL for id_ in frames.frame_ids.to_pylist()])
+        if self._setting.own_frames == "outliers":
+            frames.features[rows[::10]] *= 1.5
+        else:
+            frames.features[rows[::3]] = _move_to_clusters(frames.features[rows[::3]], 0, 100)
+
     def _ingest_defects(self, count: int, upload_index: int) -> None:
         generator = np.random.default_rng([self._seed, 1, upload_index])
         frames = draw_frames(np.full(count, RARE_DEFECT), generator, self._options.feature_count)
+        offsets = frames.features - compute_class_centers(self._options.feature_count)[RARE_DEFECT]
         if self._setting.is_undiscovered:
-            frames.features[:] -= compute_class_centers(self._options.feature_count)[RARE_DEFECT]
+            frames.features[:] = offsets
+        elif self._setting.own_frames == "clusters":
+            frames.features[:] = _move_to_clusters(offsets, 1, 1)
         self._ingest(self._holder, frames)
 
     def _ingest(self, site_name: str, frames: FrameBatch) -> None:
