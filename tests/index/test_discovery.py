@@ -89,8 +89,9 @@ def test_later_fit_reads_only_new_units_and_finds_their_defect():
     run_idle_rounds(run, pool_size=UNIT_COUNT)
     first_charge = run.site.public.cohorts.charges[0]
     assert run_idle_rounds(run, 1) == []  # This round admits the new units.
-    assert set(run_idle_rounds(run, 14)) == {"index_count", "index_leaves", "index_survey"}
+    assert set(run_idle_rounds(run, 12)) == {"index_count", "index_leaves"}
     assert run.site.public.cohorts.charges[0] == first_charge
+    assert run_idle_rounds(run, 2) == ["index_pool", "index_survey"]
     run.run_rounds(6, LIMITS)
     assert measure_precisions(run, labels).min() > 0.9
 

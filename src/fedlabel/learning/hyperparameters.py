@@ -91,7 +91,8 @@ class Hyperparameters(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     strata_epoch_count: _Factor = 0.2
     """New strata cost a scan of the pool and one more exchange."""
     # Off by default: it finds defects that are not outliers in pools of 250,000 units or more, but
-    # its attribution audit is incomplete. Set 0.4 to use it. See journal/discovery-in-learner.md.
+    # shows their site if one site has many harmless clusters of its own (LEAK-41). Set 0.4 if the
+    # sites' frames are alike, or that leak is acceptable. See journal/discovery-in-learner.md.
     region_test_share: Annotated[float, msgspec.Meta(ge=0, le=0.6)] = 0.0
     """The most of a batch's picks that test the regions of the index. With 0, none is fitted."""
     # Off by default: smaller first batches save a few hundred labels, but every model comes later.

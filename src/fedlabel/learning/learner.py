@@ -109,7 +109,7 @@ class DefaultLearner:
             pick_query,
             label_query,
             None if context.query_index else fit_query,
-            None if fit.is_first else self._discovery.plan_query(state, context),
+            *([] if fit.is_first else self._discovery.plan_queries(state, context)),
         )
         planned = [self._set_length(state, query) for query in queries if query]
         if context.is_staged and len(planned) > 1:

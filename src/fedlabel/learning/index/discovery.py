@@ -50,6 +50,8 @@ LABEL_SHARE = 0.75
 """Of its budget, which a test's defect label spends at once on the count of its region and class."""
 ENCODER_FACTOR = 0.3
 """Of an encoder fit's budget, if its units are numerous enough to pay for an index too."""
+_POOL_COUNT_NAME = QUERY_PREFIX + "pool"
+"""It comes with each survey, since the last histogram may predate an admission."""
 _FETCHED_COUNT = 40
 """The units of a tested region from which a draw picks."""
 _FIRST_TEST_PRIORITY = 30
@@ -95,20 +97,22 @@ class Discovery:
             tests = replace(tests, rows=new.rows)
         return changes | write_sections(tests)
 
-    def plan_query(self, state: LearnerState, context: RoundContext) -> LearnerQuery | None:
-        """Sites compute it ahead of the round, so it reads no cohort that the round admits.
+    def plan_queries(self, state: LearnerState, context: RoundContext) -> list[LearnerQuery]:
+        """Sites compute them ahead of the round, so they read no cohort that the round admits.
 
         Manual rounds all admit, and have no timing to protect.
         """
         is_admitting = context.admission_round_index == context.round_index
         is_deferred = is_admitting and context.round_index - 1 not in context.cohort_rho_left
         if context.query_index or is_deferred or not self._max_share:
-            return None
+            return []
         if self._has_table(state) and (query := self._plan_survey(state, context)):
-            return query
+            rho = fitting.COUNT_SHARE * self._settings.statistics_rho
+            return [CountQuery(_POOL_COUNT_NAME, rho), query]
         if not has_section(state, IndexFit) and _get_pool_count(state) < fitting.MIN_FIT_COUNT / 2:
-            return None
-        return fitting.plan_query(_read_fit(state), self._settings, context)
+            return []
+        fit_query = fitting.plan_query(_read_fit(state), self._settings, context)
+        return [fit_query] if fit_query else []
 
     def compute_pool_vectors(
         self, state: LearnerState, query: SampleQuery | TailQuery, batch: UnitBatch
@@ -126,6 +130,9 @@ class Discovery:
         self, state: LearnerState, context: RoundContext, query: LearnerQuery, total: np.ndarray
     ) -> LearnerState:
         fit, settings = _read_fit(state), self._settings
+        if query.name == _POOL_COUNT_NAME:
+            count = max(total.item() / math.sqrt(2 * query.rho), 1.0)
+            return write_sections(replace(read_section(state, RegionTests), surveyed_count=count))
         if isinstance(query, CountQuery):
             embedding = read_section(state, Embedding)
             fit = fitting.apply_count(fit, settings, context, embedding, query, total)
@@ -134,10 +141,10 @@ class Discovery:
             return write_sections(fitting.apply_step_sum(fit, settings, context, query.rho, total))
         assert isinstance(query, TailQuery)
         regions, rates = np.array(query.tails.regions), np.array(query.tails.region_rates)
-        added, has_units = surveys.read_surveys(
-            regions, rates * _get_pool_count(state), query.rho, settings.noise_std, total
-        )
         tests, table = read_section(state, RegionTests), read_section(state, RegionTable)
+        added, has_units = surveys.read_surveys(
+            regions, rates * tests.surveyed_count, query.rho, settings.noise_std, total
+        )
         if not surveys.has_coverage(total, len(regions), settings.noise_std):
             # The workers may be down, so the regions stay open.
             tests = replace(tests, failed_admission_index=context.admission_round_index)

@@ -28,7 +28,7 @@ FIT_SHARE = 0.7
 """Of the statistics budget. The encoder and the histograms need the rest."""
 _MIN_FIT_SHARE = 0.35
 _RESERVE_SHARE = 0.08
-_COUNT_SHARE = 2e-5
+COUNT_SHARE = 2e-5
 _CELL_SHARE, _HISTOGRAM_SHARE = 0.15, 0.12
 """Relative to the budget of the axes' steps and their histogram together."""
 _MAX_CELL_SAMPLE_COUNT = cells.MAX_CELL_COUNT * cells.MIN_CELL_UNIT_COUNT
@@ -97,13 +97,13 @@ def plan_query(
         first_round = _find_first_round(fit, settings, context)
         if context.admission_round_index < max(fit.admission_round_index + 1, first_round):
             return None
-        rho = _COUNT_SHARE * settings.statistics_rho
+        rho = COUNT_SHARE * settings.statistics_rho
         return CountQuery(QUERY_PREFIX + "count", rho, first_round)
     # An abort reverts `fit.rho_left`, but not the charges.
     budgets = [rho for key, rho in context.cohort_rho_left.items() if key >= fit.first_round_index]
     rho = min(fit.rho_left, min(budgets) - _RESERVE_SHARE * settings.statistics_rho)
     rho *= _STEP_SHARES[fit.step_index] / sum(_STEP_SHARES[fit.step_index :])
-    rho = max(rho, _COUNT_SHARE * settings.statistics_rho)
+    rho = max(rho, COUNT_SHARE * settings.statistics_rho)
     name = QUERY_PREFIX + ("cells" if fit.step_index < _FIRST_AXIS_STEP else "leaves")
     rate = _count_sampled_units(fit, settings, fit.step_index) / fit.unit_count
     return SampleQuery(name, rho, 0, rate, fit.first_round_index)

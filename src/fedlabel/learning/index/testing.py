@@ -46,7 +46,8 @@ class RegionTests(msgspec.Struct, frozen=True):
     tested_odds: float = 0.0
     """The sum of the prior odds of all tested regions."""
     region_count: int = 0
-    """Of the table at the last survey."""
+    surveyed_count: float = 0.0
+    """The regions of the table and the units of the pool at the last survey."""
     failed_admission_index: int = -1
     """The newest cohort when a survey last found no units. The next one waits for another."""
 
