@@ -47,7 +47,7 @@ from fedlabel.learning.training.statistics import Statistics
 
 TESTED_LABELS_NAME = "tested_labels"
 LABEL_SHARE = 0.75
-"""Of its budget, which a test's defect label spends at once on the count of its region and class."""
+"""A test's defect label spends this share of its budget on the count of its region and class."""
 ENCODER_FACTOR = 0.3
 """Of an encoder fit's budget, if its units are numerous enough to pay for an index too."""
 _POOL_COUNT_NAME = QUERY_PREFIX + "pool"
