@@ -7,9 +7,9 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from fedlabel.core.federation import Shift, TimingSettings
+from fedlabel.core.federation import SECONDS_PER_DAY, Shift, TimingSettings
 from fedlabel.core.mechanisms.draw import DrawQuery
-from fedlabel.core.mechanisms.sums import LabelQuery
+from fedlabel.core.mechanisms.sums import HistogramQuery, LabelQuery, TailQuery
 from fedlabel.errors import UnavailableError
 from fedlabel.services.coordinator.scheduler import Scheduler
 from fedlabel.services.site import label_sums
@@ -253,6 +253,27 @@ def test_only_changed_labels_are_summed_after_the_tick(run, monkeypatch, is_eras
     expected = run(run_round(False))
     assert (7 in staged.units) != is_erased and staged.units.tolist() == expected.units.tolist()
     assert staged.charges == pytest.approx(expected.charges, rel=0.01)
+
+
+def test_unit_that_is_erased_after_the_scan_pays_for_no_later_sum(run):
+    async def list_paying_units(erased_units):
+        alliance = await create_staged_alliance()
+        site = alliance.sites["a"]
+        await alliance.set_time(MIDNIGHT + SECONDS_PER_DAY)  # An admission needs a histogram.
+
+        async def intercept(called, request):
+            reply = await called.participant.handle(request)
+            if called is site and has_query(request, HistogramQuery):
+                await write_tombstones(site.store, erased_units)
+                site.pool.scan = None
+            return reply
+
+        alliance.intercept = intercept
+        assert (await alliance.run_round()).releases_picks and site.pool.scan is None
+        return set(list_contributions(await read_site_records(site), TailQuery)[-1].units.tolist())
+
+    unit = min(run(list_paying_units([])))
+    assert (units := run(list_paying_units([unit]))) and unit not in units
 
 
 def test_draw_omits_a_unit_that_was_imported_after_the_tails_were_listed(run):

@@ -4,14 +4,19 @@ See journal/staged-rounds.md.
 """
 
 from collections.abc import Sequence
-from types import UnionType
 from typing import NamedTuple
 
 from fedlabel.core.entries import Query, Step, list_queries
 from fedlabel.core.federation import TimingSettings
 from fedlabel.core.mechanisms.barrier import BarrierQuery
 from fedlabel.core.mechanisms.draw import DrawQuery
-from fedlabel.core.mechanisms.sums import CohortQuery, LabelQuery, SampleQuery, TailQuery
+from fedlabel.core.mechanisms.sums import (
+    CohortQuery,
+    HistogramQuery,
+    LabelQuery,
+    SampleQuery,
+    TailQuery,
+)
 from fedlabel.core.messages import Request, StepRequest, VerifyRequest
 from fedlabel.core.state import PublicState
 
@@ -29,10 +34,11 @@ _LABEL_RECORD_SECONDS = 0.32
 """For computing and for storing the accounts and charges of a full label file."""
 _FRAME_READ_SECONDS = 0.1
 """For the frames of a draw."""
-_POOL_SECONDS: dict[type | UnionType, float] = {CohortQuery: 0.25, TailQuery | DrawQuery: 0.4}
+_COHORT_SECONDS = 0.25
+_TAIL_SECONDS = 0.6
 """Added for each query that scans. They suffice for a site that holds all of the query's units."""
 _RESCAN_SECONDS = 1.0
-"""For each step that scans, whose prefetch an erasure or an upload may have voided."""
+"""For a step whose scan is new, or whose prefetch an erasure or an upload may have voided."""
 _UNCACHED_SAMPLE_SECONDS = 4.0
 """For a sum of a later fit. It is not multiplied if only an erasure can void its prefetch."""
 _EARLY_RECORD_SECONDS = 0.3
@@ -53,6 +59,8 @@ _READ_FEATURE_COUNT = 192
 """Above it, the times for labels and for the pool grow in proportion."""
 _MAX_UNPLANNED_WIDTH_FACTOR = 3
 """A label file has at most 256 MiB, however wide its rows are."""
+_MAX_SCAN_WIDTH_FACTOR = 2
+"""A scan reads the encoded frames, which have at most 128 values."""
 _MIN_UNSCALED_ROUND_SECONDS = 60
 """Shorter rounds shorten these times in proportion."""
 _MAX_STAGING_BACKOFF_FACTOR = 2
@@ -78,8 +86,8 @@ class ServerHistory(NamedTuple):
     backoff_factor: int = MAX_BACKOFF_FACTOR
     is_current: bool = False
     """It has answered the previous request of the round."""
-    has_candidates: bool = False
-    """It has listed the tails of the request's draw for an earlier step of the round."""
+    is_cached: bool = False
+    """For an earlier step of the round, it has scanned the pool, and listed a draw's tails."""
 
 
 def is_uncached_sample(state: PublicState, query: Query) -> bool:
@@ -99,17 +107,17 @@ def waits_for_tick(timing: TimingSettings, queries: Sequence[Query]) -> bool:
     return is_due and timing.has_planned_holds
 
 
-def _list_scans(queries: list[Query], has_candidates: bool = False) -> list[Query]:
-    scan_type = CohortQuery | TailQuery if has_candidates else CohortQuery | TailQuery | DrawQuery
+def _list_scans(queries: list[Query], is_cached: bool = False) -> list[Query]:
+    scan_type = CohortQuery | TailQuery if is_cached else CohortQuery | TailQuery | DrawQuery
     return [query for query in queries if isinstance(query, scan_type)]
 
 
 def _compute_scan_seconds(state: PublicState, query: Query, width_factor: float) -> float:
     if isinstance(query, SampleQuery) and state.assigned_estimate:
         return _UNCACHED_SAMPLE_SECONDS * (width_factor if is_uncached_sample(state, query) else 1)
-    return width_factor * sum(
-        seconds for kind, seconds in _POOL_SECONDS.items() if isinstance(query, kind)
-    )
+    if isinstance(query, HistogramQuery):
+        return min(width_factor, _MAX_SCAN_WIDTH_FACTOR) * _COHORT_SECONDS
+    return width_factor * (_COHORT_SECONDS if isinstance(query, CohortQuery) else _TAIL_SECONDS)
 
 
 def compute_hold(
@@ -118,7 +126,8 @@ def compute_hold(
     """The hold covers the planned work, and what imports, erasures and uploads can add to it."""
     entries = [proposal.entry for proposal in request.proposals]
     queries = list_request_queries(request)
-    scans = _list_scans(queries, history.has_candidates and timing.has_planned_holds)
+    scans = _list_scans(queries, history.is_cached and timing.has_planned_holds)
+    may_scan = bool(scans) and not history.is_cached
     reads_labels = any(isinstance(query, LabelQuery) for query in queries)
     ends_round = not all(isinstance(entry.action, Step) for entry in entries)
     seconds = timing.step_reply_seconds * (_STORE_STEP_FACTOR if reads_labels or ends_round else 1)
@@ -141,7 +150,7 @@ def compute_hold(
         + _VERIFIED_VALUE_SECONDS * sum(map(len, vectors))
         + _CATCH_UP_SECONDS * (not history.is_current)
         + sum(_compute_scan_seconds(state, query, width_factor) for query in scans)
-        + unplanned_factor * _RESCAN_SECONDS * bool(scans)
+        + min(width_factor, _MAX_SCAN_WIDTH_FACTOR) * _RESCAN_SECONDS * may_scan
         + _LABEL_ACCOUNT_SECONDS * reads_labels
         + _FRAME_READ_SECONDS * len(draws)
         + _SLOT_SECONDS * slots.max_slot_count * (reads_labels or ends_round or bool(draws))

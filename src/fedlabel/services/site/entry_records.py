@@ -77,12 +77,13 @@ class RecordBuilder:
         """That of the last entry whose plan `verify_step` has accepted."""
 
     async def build_record(
-        self, state: SiteState, proposal: Proposal, is_void: bool = False
+        self, state: SiteState, proposal: Proposal, is_void: bool, report_scan: Callable[[], None]
     ) -> EntryRecord:
         """Return the record of the next entry, or raise `RefusalError`.
 
         A step that is followed by an abort `is_void`. It gets no message, but is charged as if it
         had one. Otherwise the coordinator could drain the units of one site alone.
+        `report_scan` is called if the step may have to scan the pool.
         """
         is_answered = state.message is not None or state.public.pending_query is None
         is_abort = isinstance(proposal.entry.action, Abort)
@@ -97,6 +98,8 @@ class RecordBuilder:
         if not isinstance(action, Step):
             self.pool_reader.release_caches()
             return record
+        if not all(self.pool_reader.is_cached(prepared, q) for q in list_queries(action.query)):
+            report_scan()
         try:
             if not is_staged:
                 await self._run_blocking(lambda: verify_plan(state.public, public, proposal.entry))

@@ -128,7 +128,7 @@ class Participant:
         name, indexes = describe_request(request), [item.entry.index for item in request.proposals]
         is_current = bool(indexes) and self._answered_entry_count >= indexes[0]
         is_current |= isinstance(request, VerifyRequest)  # It reads no record.
-        history = ServerHistory(self._backoff.get_factor(name), is_current, has_candidates=True)
+        history = ServerHistory(self._backoff.get_factor(name), is_current, is_cached=True)
         timer = RequestTimer(request, federation.timing, history)
         await timer.stage_step(self.log, self.builder, self._clock())
         async with acquire_lock(self._lock):
@@ -391,15 +391,9 @@ class Participant:
         if any(isinstance(query, DrawQuery) for query in queries):
             expected[LAST_IMPORT_KEY] = await announce_draw(self._store)
             writes[DRAW_KEY] = b""
-        record = await self.builder.build_record(state, proposal, is_void)
+        record = await self.builder.build_record(state, proposal, is_void, self._timer.allow_scan)
         prepared = prepare_action(state, record)
         next_state, public = finish_action(prepared, record), prepared.public
-        if any(
-            isinstance(query, DrawQuery)
-            and not self.builder.pool_reader.has_candidates(prepared, query)
-            for query in queries
-        ):
-            self._timer.allow_scan()
         if proposal.entry.opening and self.name not in public.leaving_sites:
             writes[DEPARTURE_KEY] = None
         if isinstance(action, Commit):

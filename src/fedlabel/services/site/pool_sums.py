@@ -7,7 +7,7 @@ from typing import Any, NamedTuple, Protocol, TypeVar
 
 import numpy as np
 import xxhash
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from fedlabel.core import codec
 from fedlabel.core.accounting import charge_to_rho
@@ -119,6 +119,19 @@ def _compute_key(*inputs: object) -> bytes:
     return xxhash.xxh3_128_digest(codec.encode(inputs))
 
 
+def _identify_scan(state: SiteState, query: Query) -> bytes:
+    """Return a key that depends only on public values."""
+    public, scorer = state.public, replace(_create_scorer(state), next_encoder=None)
+    first_round = public.first_scan_round
+    if isinstance(query, CohortQuery):
+        first_round = public.find_first_cohort(query)
+    return _compute_key(public.round_index, first_round, scorer)
+
+
+def _identify_tails(state: SiteState, query: TailQuery | DrawQuery) -> bytes:
+    return _compute_key(_identify_scan(state, query), query.tails)
+
+
 class PoolReader:
     """Caches results by all of their inputs. `get_secret` returns the key of sampling hashes."""
 
@@ -138,21 +151,32 @@ class PoolReader:
         self._results: dict[object, Any] = {}
         """The most recently used last."""
         self._last_erasure: Item | None = None
+        self._last_scan: tuple[bytes, Scan] | None = None
         self._last_tails: tuple[bytes, Scan, Candidates] | None = None
-        """Those of the last `TailQuery`. A draw omits the units erased or imported since then."""
+        """Both are of this round's steps. Later ones omit the units erased or imported since."""
 
     def release_caches(self) -> None:
-        self._results, self._last_tails = {}, None
+        self._results, self._last_scan, self._last_tails = {}, None, None
 
     def adopt_results(self, prefetcher: "PoolReader") -> None:
         self._results, self._last_erasure = prefetcher._results, prefetcher._last_erasure
 
-    def has_candidates(self, state: SiteState, query: DrawQuery) -> bool:
-        """Return whether this server has listed the draw's tails for a step of this round."""
-        return bool(self._last_tails and self._last_tails[0] == self._identify_tails(state, query))
+    def is_cached(self, state: SiteState, query: Query) -> bool:
+        """Return whether an earlier step of this round has left `query` nothing to scan.
+
+        The result depends only on public values, and on which steps this server has answered.
+        """
+        if isinstance(query, DrawQuery):
+            return bool(self._last_tails and self._last_tails[0] == _identify_tails(state, query))
+        if isinstance(query, TailQuery):
+            return bool(self._last_scan and self._last_scan[0] == _identify_scan(state, query))
+        return not isinstance(query, CohortQuery)
 
     async def compute_sum(self, state: SiteState, query: PoolQuery) -> ExactSum:
         """`state` has not been charged for `query`."""
+        if self._last_scan and self.is_cached(state, query):
+            assert isinstance(query, TailQuery)
+            return await self._sum_tails(state, query, self._last_scan[1])
         await self._drop_erased_results()
         if isinstance(query, CountQuery):
             count = await self._pool.count_units(self._get_view(state, query))
@@ -160,12 +184,20 @@ class PoolReader:
         if isinstance(query, SampleQuery):
             return ExactSum(await self._sum_sample(state, query))
         scan = await self._get_scan(state, query)
+        self._last_scan = _identify_scan(state, query), scan
         if isinstance(query, HistogramQuery):
             key = scan, _compute_key(query.edges)
             counts = await self._memoize_call(key, lambda: scan.count_bins(query.edges))
             return ExactSum(query.compute_vector(counts), coverage=scan.coverage)
+        return await self._sum_tails(state, query, scan)
+
+    async def _sum_tails(self, state: SiteState, query: TailQuery, scan: Scan) -> ExactSum:
         found = await self._list_candidates(state, scan, query.tails)
-        self._last_tails = self._identify_tails(state, query), scan, found
+        erased_units = (await read_index(self._store)).table.list_units("erased")
+        is_omitted = np.isin(found.units, erased_units)
+        if (is_omitted := is_omitted | np.isin(found.units, state.ledger.imported_units)).any():
+            found = Candidates(*(column[~is_omitted] for column in astuple(found)))
+        self._last_tails = _identify_tails(state, query), scan, found
         remaining = state.ledger.compute_remaining_tail_charges(state.public, found.units)
         vector, charges = await self._memoize_call(
             (scan, _compute_key(query, state.public.learner, found.units, remaining)),
@@ -185,7 +217,7 @@ class PoolReader:
         has_quota = federation.allocation == "site-quota"
         # Without padding, a unit that is omitted here would still take another one's slot.
         is_reusable = query.padding != "none" and not has_quota
-        if self._last_tails and is_reusable and self.has_candidates(state, query):
+        if self._last_tails and is_reusable and self.is_cached(state, query):
             _, scan, found = self._last_tails
         else:
             await self._drop_erased_results()
@@ -215,11 +247,6 @@ class PoolReader:
         result: T = self._results.pop(key) if key in self._results else await compute()
         self._results = dict([*self._results.items(), (key, result)][-_CACHED_RESULT_COUNT:])
         return result
-
-    def _identify_tails(self, state: SiteState, query: TailQuery | DrawQuery) -> bytes:
-        """Return a key of the candidates that depends only on public values."""
-        public, scorer = state.public, replace(_create_scorer(state), next_encoder=None)
-        return _compute_key(public.round_index, public.first_scan_round, scorer, query.tails)
 
     def _get_view(self, state: SiteState, query: Query) -> PoolView:
         return PoolView(*state.ledger.get_sequence_range(state.public, self._site_name, query))

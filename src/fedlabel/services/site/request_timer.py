@@ -43,7 +43,7 @@ class RequestTimer:
         self._history = self._history._replace(is_current=False)
 
     def allow_scan(self) -> None:
-        self._history = self._history._replace(has_candidates=False)
+        self._history = self._history._replace(is_cached=False)
 
     async def stage_step(
         self, log: ReplicatedLog[SiteState, SiteRecord], builder: RecordBuilder, now: float
