@@ -4,9 +4,11 @@ import asyncio
 from collections import defaultdict
 from unittest import mock
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from fedlabel.core import codec
 from fedlabel.core.federation import SECONDS_PER_DAY, Shift, TimingSettings
 from fedlabel.core.mechanisms.draw import DrawQuery
 from fedlabel.core.mechanisms.sums import HistogramQuery, LabelQuery, TailQuery
@@ -32,7 +34,7 @@ from tests.support.protocol import (
 )
 
 TIMING = TimingSettings()
-MAX_ROUND_SECONDS = 1.4
+MAX_ROUND_SECONDS = 1.2
 """From the tick, on links without latency."""
 
 
@@ -169,7 +171,7 @@ def test_import_is_acknowledged_before_the_tick_only_if_that_version_includes_it
     run(check_round())
 
 
-@pytest.mark.parametrize("failure_seconds", [-8, -0.05, 0.1, 0.5, 0.8, 1.15])
+@pytest.mark.parametrize("failure_seconds", [-8, -0.05, 0.1, 0.3, 0.6, 0.9])
 def test_other_server_takes_over_within_five_seconds(run, failure_seconds):
     async def check_round():
         alliance = await create_staged_alliance()
@@ -239,7 +241,9 @@ def test_only_changed_labels_are_summed_after_the_tick(run, monkeypatch, is_eras
 
         monkeypatch.setattr(label_sums, "sum_labels", count_labels)
         if not is_staged:
-            monkeypatch.setattr(label_sums.LabelReader, "stage_sum", mock.AsyncMock())
+            monkeypatch.setattr(
+                label_sums.LabelReader, "stage_sum", mock.AsyncMock(return_value=None)
+            )
         round_task = asyncio.create_task(alliance.run_scheduled_round())
         await asyncio.sleep(0)
         await alliance.sleep_until(tick - 0.01)
@@ -253,6 +257,31 @@ def test_only_changed_labels_are_summed_after_the_tick(run, monkeypatch, is_eras
     expected = run(run_round(False))
     assert (7 in staged.units) != is_erased and staged.units.tolist() == expected.units.tolist()
     assert staged.charges == pytest.approx(expected.charges, rel=0.01)
+
+
+def test_large_import_adds_few_bytes_to_the_writes_after_the_tick(run):
+    async def check_round():
+        alliance, byte_counts = await create_staged_alliance(), []
+        site, tick, commit = (
+            alliance.sites["a"],
+            alliance.next_tick,
+            alliance.sites["a"].store.commit,
+        )
+        await import_units(site, np.random.default_rng(0).integers(1, 2**63, 10_000).tolist())
+
+        async def count_bytes(expected, writes):
+            is_first_step = tick <= alliance.time < tick + 0.4
+            byte_counts.extend(len(value) for value in writes.values() if value and is_first_step)
+            return await commit(expected, writes)
+
+        site.store.commit = count_bytes
+        await alliance.run_scheduled_round()
+        assert 0 < sum(byte_counts) < 30_000
+        replayed = await site.create_participant().log.refresh()
+        assert len(replayed.ledger.imported_units) == 10_000
+        assert codec.encode(replayed) == codec.encode(site.participant.log.state)
+
+    run(check_round())
 
 
 def test_unit_that_is_erased_after_the_scan_pays_for_no_later_sum(run):

@@ -30,10 +30,12 @@ _STORING_SECONDS = 0.12
 _CATCH_UP_SECONDS = 0.3
 """For a server that did not answer the previous request, and so must read the other's records."""
 _LABEL_ACCOUNT_SECONDS = 0.14
-_LABEL_RECORD_SECONDS = 0.32
+_LABEL_RECORD_SECONDS = 0.08
 """For computing and for storing the accounts and charges of a full label file."""
 _FRAME_READ_SECONDS = 0.1
 """For the frames of a draw."""
+_OUTPUT_SECONDS = 0.08
+"""For the slots and the model that a commit writes before its record."""
 _COHORT_SECONDS = 0.25
 _TAIL_SECONDS = 0.6
 """Added for each query that scans. They suffice for a site that holds all of the query's units."""
@@ -152,6 +154,7 @@ def compute_hold(
         + sum(_compute_scan_seconds(state, query, width_factor) for query in scans)
         + min(width_factor, _MAX_SCAN_WIDTH_FACTOR) * _RESCAN_SECONDS * may_scan
         + _LABEL_ACCOUNT_SECONDS * reads_labels
+        + _OUTPUT_SECONDS * ends_round
         + _FRAME_READ_SECONDS * len(draws)
         + _SLOT_SECONDS * slots.max_slot_count * (reads_labels or ends_round or bool(draws))
         + _VALUE_SECONDS * sum(lengths)

@@ -130,11 +130,10 @@ class RecordBuilder:
         self._staged_digest = proposal.digest
         return prepared
 
-    async def stage_step(self, state: SiteState, query: StepQuery) -> None:
-        """Fill the caches of a verified step. Nothing is charged, stored or sent."""
-        for item in list_queries(query):
-            if isinstance(item, LabelQuery):
-                await self.label_reader.stage_sum(state, item)
+    async def stage_step(self, state: SiteState, query: StepQuery) -> list[Contribution]:
+        """Fill the caches of a verified step, and forecast its labels' charges. None is made."""
+        queries = [item for item in list_queries(query) if isinstance(item, LabelQuery)]
+        return [await self.label_reader.stage_sum(state, item) for item in queries]
 
     async def _prepare_record(
         self, state: SiteState, proposal: Proposal

@@ -114,6 +114,12 @@ def _complete_sum(
     return LabelSum(vector, charges, is_failed)
 
 
+def _create_contribution(
+    labels: LabelAccounts, charges: np.ndarray, new_labels: LabelAccounts | None
+) -> Contribution:
+    return Contribution(labels.units[charges > 0], charges[charges > 0], new_labels)
+
+
 class LabelReader:
     def __init__(
         self,
@@ -150,18 +156,18 @@ class LabelReader:
             ):
                 break
             new = new.select_rows(~is_failed)
-        is_paid = result.charges > 0
-        paid = Contribution(labels.units[is_paid], result.charges[is_paid], new)
-        return ExactSum(result.vector, paid)
+        return ExactSum(result.vector, _create_contribution(labels, result.charges, new))
 
-    async def stage_sum(self, state: SiteState, query: LabelQuery) -> None:
-        """Sum the labels that `compute_sum` would read now, without any write."""
+    async def stage_sum(self, state: SiteState, query: LabelQuery) -> Contribution:
+        """Sum the labels that `compute_sum` would read now, and return what they would pay."""
         public, index = state.public, await read_index(self._store)
         is_first = not public.get_round().has_label_step
         new = await self._read_new_labels(state, index, math.inf) if is_first else None
         labels, features = await self._read_labels(state, index, new)
         chunks = await self._run_blocking(lambda: _stage_sum(public, query, labels, features))
         self._staged = _StagedSum((public.head_digest, query), labels, chunks)
+        charges = np.concatenate([labels.charges[:0], *(chunk.charges for chunk in chunks)])
+        return _create_contribution(labels, charges, new)
 
     async def load_features(self, state: SiteState) -> None:
         """Fill the caches without any write, so that a label step reads only later answers."""

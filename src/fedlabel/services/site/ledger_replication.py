@@ -13,7 +13,8 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from fedlabel.core import codec
-from fedlabel.core.entries import Opening
+from fedlabel.core.entries import Opening, list_queries
+from fedlabel.core.mechanisms.sums import LabelQuery
 from fedlabel.core.messages import Proposal
 from fedlabel.core.snapshots import compute_accounting_digest
 from fedlabel.core.state import PublicState, apply_action, apply_results
@@ -34,11 +35,19 @@ from fedlabel.storage.store.interface import Store
 _MAX_WORKER_COUNT = 4
 _MAX_FILE_COUNT = 128
 _WAIT_SECONDS = 3.0
+_LABEL_WAIT_SECONDS = 0.08
+"""A label step's changes grow with imports, so a longer wait would show in the reply's time."""
 _WRITE_TIMEOUT_SECONDS = 30.0
 
 
 def get_label_bounds(public: PublicState) -> tuple[int, int]:
     return public.label_charge_bound, public.label_decay_bound
+
+
+def _get_wait_seconds(public: PublicState) -> float:
+    reads_labels = any(isinstance(item, LabelQuery) for item in list_queries(public.pending_query))
+    is_held = reads_labels and public.get_federation().timing.has_planned_holds
+    return _LABEL_WAIT_SECONDS if is_held else _WAIT_SECONDS
 
 
 def _compute_closed_digest(public: PublicState) -> bytes:
@@ -111,7 +120,7 @@ class LedgerReplicator:
         """What each worker has acknowledged, and its number of files."""
 
     async def replicate_ledger(self, state: SiteState, opening: Opening | None) -> None:
-        """Return once one worker has stored the ledger of `state`, or none can."""
+        """Return once one worker has stored the ledger of `state`, or none can in time."""
         manifest = await self._manifests.read_at_least(state.ledger.pins.get_last_sequence())
         if manifest.suspended_at is not None:  # `resume-uploads` may have followed the cached one.
             manifest = await self._manifests.read()
@@ -128,7 +137,7 @@ class LedgerReplicator:
             self._writers.setdefault(name, CoalescedRead(partial(self._write, name))).start_read()
             for name in self._links.list_worker_names()[:_MAX_WORKER_COUNT]
         ]
-        for write in asyncio.as_completed(writes, timeout=_WAIT_SECONDS):
+        for write in asyncio.as_completed(writes, timeout=_get_wait_seconds(state.public)):
             with contextlib.suppress(TimeoutError, UnavailableError):
                 await write
                 return

@@ -411,9 +411,10 @@ class Participant:
         next_state: SiteState | None = None,
         expected: dict[str, int] | None = None,
     ) -> SiteState:
+        base = self._timer.record_base
         if isinstance(record, SnapshotRecord):
             record = replace(record, installed_at=int(self._clock()))
-        next_state = await self.log.append(state, record, expected, writes, next_state)
+        next_state = await self.log.append(state, record, expected, writes, next_state, base)
         if next_state is None:
             raise _StaleStateError
         return next_state

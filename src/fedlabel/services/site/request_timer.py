@@ -20,6 +20,7 @@ from fedlabel.services.site.reply_delay import wait_for_interval, wait_for_reply
 from fedlabel.services.site.staging import compute_staging_seconds
 from fedlabel.services.site.state import SiteState
 from fedlabel.storage.node.timeline import record_activity
+from fedlabel.storage.store.deltas import DeltaBase
 from fedlabel.storage.store.log import ReplicatedLog
 
 _MAX_STAGING_INTERVAL_SECONDS = 2.0
@@ -33,6 +34,8 @@ class RequestTimer:
         self.is_staged = False
         """Whether the request's step has waited for the round's tick."""
         self.is_overrun = False
+        self.record_base: DeltaBase | None = None
+        """The staged charges, which are most of a label step's record. That has no frames."""
         self._request = request
         self._timing = timing
         self._history = history
@@ -69,7 +72,8 @@ class RequestTimer:
                     hold = self._compute_hold(state.public)
                     seconds = compute_staging_seconds(self._timing, state, hold, now)
                     self.is_staged = True
-                    await builder.stage_step(state, entry.action.query)
+                    forecast = await builder.stage_step(state, entry.action.query)
+                    self.record_base = await log.write_base(forecast)
             self._detect_overrun(seconds)
             interval = min(seconds, _MAX_STAGING_INTERVAL_SECONDS)
             interval_start = self._start_time + seconds - interval

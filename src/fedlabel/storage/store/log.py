@@ -9,16 +9,19 @@ from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from typing import Generic, TypeVar
 
 import msgspec
+from msgspec.structs import asdict
 
 from fedlabel.core import codec
 from fedlabel.errors import FormatError, UnavailableError
 from fedlabel.storage.store.blobs import Blob, read_blob, write_blob
+from fedlabel.storage.store.deltas import DeltaBase, apply_delta, create_compressor
 from fedlabel.storage.store.interface import ABSENT, Item, Store, iterate_items
 
 LOG_PREFIX = "log/"
 HEAD_KEY = "log/head"
 SNAPSHOT_INTERVAL_BYTES = 16 * 2**20
 RETAINED_SNAPSHOT_COUNT = 8
+_MIN_BASE_BYTES = 64 * 1024
 
 State = TypeVar("State")
 Record = TypeVar("Record")
@@ -30,6 +33,11 @@ class _Head(msgspec.Struct, frozen=True, array_like=True, tag=4):
 
     record_count: int = 0
     byte_count: int = 0
+
+
+class _StoredValue(Blob, frozen=True):
+    base: Blob | None = None
+    """If set, the blob holds the difference from it."""
 
 
 class ReplicatedLog(Generic[State, Record]):
@@ -91,6 +99,7 @@ class ReplicatedLog(Generic[State, Record]):
         expected: Mapping[str, int] | None = None,
         writes: Mapping[str, bytes | None] | None = None,
         next_state: State | None = None,
+        base: DeltaBase | None = None,
     ) -> State | None:
         """Append `record` directly after `state`, atomically with `writes`. Return the new state.
 
@@ -104,7 +113,12 @@ class ReplicatedLog(Generic[State, Record]):
             next_state = self._apply_record(state, record)
         data = codec.encode(record)
         next_head = _Head(head.record_count + 1, head.byte_count + len(data))
-        blob = await write_blob(self._store, _format_key("chunks", head.record_count), data)
+        prefix = _format_key("chunks", head.record_count)
+        if base and base.blob.chunk_prefix.startswith(prefix):
+            delta = await write_blob(self._store, prefix, base.compressor.compress(data))
+            blob: Blob = _StoredValue(**asdict(delta), base=base.blob)
+        else:
+            blob = await write_blob(self._store, prefix, data)
         async with self._lock:
             revision = await self._store.commit(
                 {HEAD_KEY: head_revision, **(expected or {})},
@@ -118,6 +132,16 @@ class ReplicatedLog(Generic[State, Record]):
                 return None
             self.state, self._head, self.revision = next_state, next_head, revision
             return next_state
+
+    async def write_base(self, value: object) -> DeltaBase | None:
+        """Store a large part of the next record ahead, so that its `append` writes few bytes.
+
+        `redact_log` cannot search such a record. Returns `None` if `value` is small.
+        """
+        data, prefix = codec.encode(value), _format_key("chunks", self._head.record_count)
+        if len(data) < _MIN_BASE_BYTES:
+            return None
+        return DeltaBase(await write_blob(self._store, prefix, data, 0), create_compressor(data))
 
     async def initialize(
         self,
@@ -219,7 +243,10 @@ class ReplicatedLog(Generic[State, Record]):
         return await self._read_value(item, type(self._initial_state))
 
     async def _read_value(self, item: Item, value_type: type[T]) -> T:
-        data = await read_blob(self._store, codec.decode(item.value, Blob))
+        stored = codec.decode(item.value, _StoredValue)
+        data = await read_blob(self._store, stored)
+        if stored.base:
+            data = apply_delta(await read_blob(self._store, stored.base), data)
         return codec.decode(data, value_type)
 
 
