@@ -140,17 +140,20 @@ class Strata:
         """Sum `values[stratum, label]` over the pool's packs, by a Bayesian bootstrap.
 
         As in a Clopper-Pearson interval, each bound adds the one observation that moves it most.
-        A stratum without labels has the worst of its values.
+        A stratum without labels has the worst of its values. The estimate is midway, because
+        strata with few labels rarely show their false alarms.
         """
         label_counts = self._label_counts.sum(axis=1)
         is_empty, central = label_counts == 0, self._cell_sizes @ values[self._cells]
         means = (self._label_counts * values).sum(axis=1) / (label_counts + 1e-300)
         steps = ~is_empty * self.pack_counts / (label_counts + 1)
 
-        def compute_bound(extremes: np.ndarray, sign: int) -> np.ndarray:
+        def compute_shift(extremes: np.ndarray, sign: int) -> np.ndarray:
             step = max(np.max(sign * steps * (extremes - means)), sign * self._unsampled_count)
-            unknown = self._sizes @ (is_empty * extremes)
-            return np.asarray(central + unknown + sign * step * self._extra_counts)
+            return np.asarray(
+                self._sizes @ (is_empty * extremes) + sign * step * self._extra_counts
+            )
 
-        lower, upper = compute_bound(values.min(axis=1), -1), compute_bound(values.max(axis=1), 1)
-        return Totals(lower, central, upper)
+        lower = central + compute_shift(values.min(axis=1), -1)
+        upper = central + compute_shift(values.max(axis=1), 1)
+        return Totals(lower, (lower + upper) / 2, upper)
