@@ -90,4 +90,20 @@ defects, and the best F1 on the labels has a precision of 0.35. Their cost on or
 The wrong guess was that a limit at 0.2 is free, because a fixed 0.2 did well above. The two cases with almost no
 recall remain. Both have under 10 labeled defects, so they get the warning on too little evidence. With a new
 camera, the limit turns silent misses into false alarms, which also get a warning. Only a threshold for each class
-could avoid both.
+can avoid both.
+
+## Draw probabilities, and a threshold for each class
+
+F1 on the site's whole pool as a share of the best single threshold's, on the runs of journal/quality-estimates.md (97 pairs of a site and a day, and 92 in the first row):
+
+| Rule | Mean | `heating`, two runs | `glitches` |
+|---|--:|--:|--:|
+| The former rule | 0.919 | 0.90, 0.93 | 0.86 |
+| **Weighted labels, and its own threshold for a class that gains 2 nats** | 0.934 | 0.89, 0.94 | 0.94 |
+| The same without weights | 0.927 | 0.85, 0.90 | 0.95 |
+| The same with one threshold | 0.933 | 0.89, 0.94 | 0.94 |
+| Its own threshold for every class | 0.942 | 0.90, 0.94 | 0.95 |
+| The label threshold also with over 30 defect labels | 0.928 | 0.89, 0.94 | 0.90 |
+
+A threshold for every class is best, but programs that apply the exported `threshold` themselves would then always differ from `predict`. With the test, 11% of the
+fits have any exception. The gain is in the case of a new camera: in `tests/model/test_evidence.py`, its false alarms fall from over 50% to under 5%, and both classes keep 90% recall.

@@ -5,6 +5,9 @@
 One import with two classes swapped spoiled the model for every site, and nothing showed it. A site
 needs a figure that orders versions as a held-out test set would, from its own labels alone.
 
+The figures on labels below were later removed, and only choose the reference of a paired test (journal/quality-estimates.md).
+Their script `quality_figures` went with them.
+
 ## Method
 
 `python -m benchmarks.lifecycle.record_runs` runs five days of a scenario with simulated experts and a

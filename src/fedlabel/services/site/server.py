@@ -27,7 +27,7 @@ from fedlabel.services.site.api.uploads import UploadApi
 from fedlabel.services.site.entry_records import SiteIdentity
 from fedlabel.services.site.erasure import Eraser
 from fedlabel.services.site.evaluation.quality import QualityMonitor
-from fedlabel.services.site.evaluation.schedule import compute_delay_seconds
+from fedlabel.services.site.evaluation.schedule import wait_for_round_end
 from fedlabel.services.site.outbound_log import OutboundLog
 from fedlabel.services.site.participant import Participant, ReplyGuard
 from fedlabel.services.site.prefetch import RoundPrefetcher
@@ -104,7 +104,7 @@ async def run_site_server(config: NodeConfig) -> None:
                 store,
                 pool,
                 lambda: get_federation().classes,
-                lambda: compute_delay_seconds(get_federation().timing, clock()),
+                lambda: wait_for_round_end(get_federation().timing, clock, participant.log),
             ),
             Eraser(config, store, pool.eraser),
         )

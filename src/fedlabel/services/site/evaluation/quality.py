@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from typing import NoReturn
 
 import msgspec
@@ -90,17 +90,17 @@ def _describe_drift(drift: Drift | None) -> list[str]:
 
 
 class QualityMonitor:
-    """Each computation first waits for `get_delay_seconds`."""
+    """Each computation first awaits `wait_for_round_end`."""
 
     def __init__(
         self,
         store: Store,
         pool: Pool,
         get_classes: Callable[[], Sequence[str]] = tuple,
-        get_delay_seconds: Callable[[], float] = float,
+        wait_for_round_end: Callable[[], Awaitable[None]] = lambda: asyncio.sleep(0),
     ) -> None:
         self._get_classes = get_classes
-        self._get_delay_seconds = get_delay_seconds
+        self._wait_for_round_end = wait_for_round_end
         self._store = store
         self._pool = pool
         self._models = ModelRegistry(store)
@@ -120,7 +120,7 @@ class QualityMonitor:
         self, version: int, threshold: float | None, includes_alone: bool = True
     ) -> VersionEstimate:
         """By default, use the thresholds that were approved with `version`, or else fitted ones."""
-        await asyncio.sleep(self._get_delay_seconds())
+        await self._wait_for_round_end()
         classifier = await self._models.get_classifier(version)
         labeled = await read_labels(self._store, classifier.feature_count)
         model = await self._create_model(version, classifier, labeled, threshold)
@@ -143,7 +143,7 @@ class QualityMonitor:
         return AlarmModel(version, classifier, thresholds)
 
     async def _compute_report(self) -> QualityReport:
-        await asyncio.sleep(self._get_delay_seconds())
+        await self._wait_for_round_end()
         is_expired = self._requires_current_data or time.monotonic() >= self._expiry_time
         self._requires_current_data = False
         await self._add_missing_profile()
