@@ -26,10 +26,11 @@ from fedlabel.tools.benchmark.schedule import MIDNIGHT, ROUND_SECONDS, RoundSche
 from fedlabel.tools.benchmark.verification import SiteVerifier
 from fedlabel.tools.faults.history import HistoryFile, RoundRead
 
-LABELING_SECONDS = 0.8
+PERIOD_SECONDS = 28
+"""The real time between two ticks. All hosts use the same ticks, because sites wait for them."""
+FIRST_PERIOD_SECONDS = 120
 FAST_FORWARD_SECONDS = 3.0
 CLOCK_STEP_SECONDS = 15
-GAP_SECONDS = 1.5
 
 
 def print_event(*fields):
@@ -40,18 +41,21 @@ def sleep_until(real_time):
     time.sleep(max(0, real_time - time.time()))
 
 
-def advance_clock(cluster, host, round_index, start_time):
-    """Return the real time of the round's tick, `GAP_SECONDS` before the round can start."""
+def get_real_tick(start_time, round_index):
+    extra_seconds = bool(round_index) * (FIRST_PERIOD_SECONDS - PERIOD_SECONDS)
+    return start_time + (round_index + 1) * PERIOD_SECONDS + extra_seconds
+
+
+def advance_clock(cluster, host, start_time, round_index):
+    """Skip the period before a round, and then run the clock at real speed."""
     names = [name for name, config in cluster.configs.items() if config.host == host]
-    tick = MIDNIGHT + round_index * ROUND_SECONDS
-    steps = range(tick - ROUND_SECONDS + 150, tick - 60, CLOCK_STEP_SECONDS)
+    tick, now = MIDNIGHT + round_index * ROUND_SECONDS, time.time()
+    steps = range(tick - ROUND_SECONDS + 150, tick - 120, CLOCK_STEP_SECONDS)
     for step, offset in zip(steps, np.linspace(0, FAST_FORWARD_SECONDS, len(steps)), strict=True):
-        sleep_until(start_time + LABELING_SECONDS + offset)
+        sleep_until(now + offset)
         cluster.set_clock(ClockSetting(step), names)
-    real_tick = start_time + LABELING_SECONDS + FAST_FORWARD_SECONDS + GAP_SECONDS
-    real_tick += cluster.federation.timing.max_lead_seconds
-    cluster.set_clock(ClockSetting(offset_seconds=tick - real_tick), names)
-    return real_tick
+    offset_seconds = tick - get_real_tick(start_time, round_index)
+    cluster.set_clock(ClockSetting(offset_seconds=offset_seconds), names)
 
 
 async def check_round(verifier):
@@ -66,7 +70,7 @@ async def check_round(verifier):
         print_event("expected", index, *check.units)
 
 
-async def follow_site(cluster, site, host, end_time):
+async def follow_site(cluster, site, host, start_time, end_time):
     round_count = 0
 
     async def check_rounds():
@@ -84,23 +88,24 @@ async def follow_site(cluster, site, host, end_time):
                 head = (await log.refresh()).public
                 if (ended_count := head.round_index + (not head.round)) > round_count:
                     round_count = ended_count
-                    arguments = cluster, host, round_count, time.time()
+                    arguments = cluster, host, start_time, round_count
                     threading.Thread(target=advance_clock, args=arguments).start()
         checks.cancel()
 
 
-def time_rounds(cluster, host, real_tick, end_time):
+def time_rounds(cluster, host, start_time, end_time):
     history = HistoryFile(cluster.directory / "history.jsonl")
 
     def read_round(index):
-        start_time, summary = time.time(), coordinator.get_round(index)
-        history.append_event(RoundRead(start_time, time.time(), index, summary["state"]))
+        read_time, summary = time.time(), coordinator.get_round(index)
+        history.append_event(RoundRead(read_time, time.time(), index, summary["state"]))
         return summary
 
     with contextlib.ExitStack() as stack, cluster.create_coordinator_client() as coordinator:
         schedule = RoundSchedule(cluster, stack)
         for index in itertools.count():
-            sleep_until(real_tick + 0.6)
+            real_tick = get_real_tick(start_time, index)
+            sleep_until(real_tick - cluster.federation.timing.lead_seconds + 0.6)
             with contextlib.suppress(NotFoundError):
                 read_round(index)
             delivery_time, summary = schedule.wait_for_delivery(index), read_round(index)
@@ -109,7 +114,7 @@ def time_rounds(cluster, host, real_tick, end_time):
             if delivery_time > end_time:
                 coordinator.set_rounds_paused(True)
                 return
-            real_tick = advance_clock(cluster, host, index + 1, delivery_time)
+            advance_clock(cluster, host, start_time, index + 1)
 
 
 @click.command(help=__doc__)
@@ -120,11 +125,11 @@ def time_rounds(cluster, host, real_tick, end_time):
 def main(directory, host, start_time, end_time):
     cluster = LocalCluster(directory)
     site = next(config.site for config in cluster.configs.values() if config.host == host)
-    real_tick = advance_clock(cluster, host, 0, start_time + (not site))
+    advance_clock(cluster, host, start_time, 0)
     if site:
-        asyncio.run(follow_site(cluster, site, host, end_time + 30))
+        asyncio.run(follow_site(cluster, site, host, start_time, end_time + 30))
     else:
-        time_rounds(cluster, host, real_tick, end_time)
+        time_rounds(cluster, host, start_time, end_time)
 
 
 if __name__ == "__main__":
