@@ -164,7 +164,7 @@ def test_import_is_acknowledged_before_the_tick_only_if_that_version_includes_it
         import_task = asyncio.create_task(import_label(alliance, tick))
         await alliance.sleep_until(tick - TIMING.lead_seconds)
         await alliance.run_scheduled_round()
-        assert (await import_task < 0) == is_included and await import_task < 2
+        assert (await import_task < 0) == is_included and await import_task < 3.5
         stored = await alliance.sites["a"].queue.get_assignment(format_assignment_id(7))
         assert (stored.first_model_version is not None) == is_included
 

@@ -21,6 +21,7 @@ from fedlabel.services.protocol.holds import is_uncached_sample
 from fedlabel.services.site.participant import Participant
 from fedlabel.services.site.pool_sums import PoolQuery
 from fedlabel.services.site.records import EntryRecord
+from fedlabel.services.site.staging import get_closing_seconds
 from fedlabel.services.site.state import SiteState, apply_charges, finish_action, prepare_action
 from fedlabel.services.web.concurrency import run_periodically
 from fedlabel.storage.node.clock import Clock
@@ -80,6 +81,8 @@ class RoundPrefetcher:
         )
         if current_pass != self._last_pass and not is_round_due:
             self._last_pass = current_pass
+            # Its work would otherwise delay the reply to the commit, which follows the record.
+            await asyncio.sleep(get_closing_seconds(federation.timing) / 2)
             await self._fill_caches(state, tick_time)
 
     async def _load_round_labels(self, state: SiteState) -> None:

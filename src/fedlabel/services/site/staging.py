@@ -16,8 +16,12 @@ from fedlabel.storage.store.interface import Store
 from fedlabel.storage.store.log import ReplicatedLog
 
 _CLOSING_SECONDS = 3
-"""After its tick, a punctual round has ended within this time."""
 _POLL_SECONDS = 0.2
+
+
+def get_closing_seconds(timing: TimingSettings) -> int:
+    """Return the time after its tick within which a punctual round has ended."""
+    return min(_CLOSING_SECONDS, timing.lead_seconds)
 
 
 def get_local_round_time(timing: TimingSettings, state: SiteState) -> int:
@@ -49,11 +53,17 @@ async def wait_for_punctual_round(
 
     Imports and corrections call it, so that each one acknowledged before a tick enters that round.
     """
-    pause_seconds = timing.max_lead_seconds + min(_CLOSING_SECONDS, timing.lead_seconds)
+    pause_seconds = timing.max_lead_seconds + get_closing_seconds(timing)
     with contextlib.suppress(TimeoutError):
         async with asyncio.timeout(pause_seconds):
             while (clock() + timing.max_lead_seconds) % timing.round_seconds < pause_seconds:
                 public = (await log.refresh()).public
-                if not (public.round or await find_preparation_revision(store, public.next_index)):
+                # The reply to a commit follows its record.
+                is_closing = 0 <= clock() - public.lineage.published_at < _CLOSING_SECONDS
+                if not (
+                    public.round
+                    or is_closing
+                    or await find_preparation_revision(store, public.next_index)
+                ):
                     return
                 await asyncio.sleep(_POLL_SECONDS)
