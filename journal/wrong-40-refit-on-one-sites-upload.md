@@ -145,3 +145,40 @@ AP to 0.06 without any refit, presumably through their normal labels.
 `test_labels_of_frames_with_a_feature_stuck_beyond_a_defect_keep_its_class` is the expected failure; no fix was tried.
 With 8 features, a merge after a change of units also took a class to 0.03 on the earlier frames in one of three seeds,
 with or without this fix. That case has no test.
+
+## The labels were the larger cause
+
+A grid of 36 runs (4 and 32 features; stuck values, offsets and gains) had nine with an AP below 0.8 on the healthy frames. All nine
+fell while the affected frames were being labeled, and none at the refit. A trace of each component showed four causes:
+
+| Cause | Fix |
+|---|---|
+| Stuck frames behind a class have a logit of 15. Their labels have a gradient but no curvature, so the bias fell by 2 in every batch. | A label with a predicted probability below 3% counts little, whatever its class. The offset is at least −3; ordinary runs reach −1.9. |
+| The negatives' mean was one tight cluster. Without its part along the component, it was the component's own noise, which was then amplified. | Negatives above a logit of 4 fade out. The mean's norm is at most 0.4; ordinary runs reach 0.41. |
+| Gradient steps lowered the logit of the whole region. | A step is shortened once the steps add −8 along the positives' mean. |
+| The expected wrong labels of such a cluster were subtracted from a candidate, which became confident with a negative mass. | A signal is at most what the mass allows. |
+
+The table gives the lowest AP of any class and version on the healthy frames, in percent. Each run has 3,600 labels, 4, 8 or 32
+features, and one feature stuck at 6, 12, 25 or −25 deviations, or a fivefold gain. The defect lies at 6.
+
+| Variant | Runs | Mean | Lowest | Mean of the lowest recall |
+|---|--:|--:|--:|--:|
+| Before | 15 | 47 | 4 | 56 |
+| Limits on the bias, the negatives and the signal; implausible normal labels count nowhere | 15 | 77 | 8 | 95 |
+| That, and the [moving average](wrong-9-later-models-get-worse.md) over one epoch | 15 | 96 | 72 | 95 |
+| The gradient is projected back onto its limit | 30 others | 91 | 24 | 95 |
+| The step is shortened, at a limit of −4 | the same 30 | 95 | 55 | 99 |
+| **The step is shortened, at −8** | the same 30 | 98 | 85 | 99 |
+
+**Failed attempts.** Ignoring implausible normal labels in the gradient too left an overconfident component uncorrected. Projection lets the
+part of the steps across the limit grow without bound. A component for the normal class would also end the false alarms and the wasted picks. It
+was not built, since all of selection takes a component for a defect.
+
+**A check of the transfer.** With these changes, two refit tests lost a class again: the rules above read only a component's direction columns. A precise fit
+is now also tested on synthetic earlier frames. At least half of each confirmed component's top 2% must stay in its top 4%. Those two refits
+kept 13% and 18%, and the other 26 in the tests at least 85%. A refit that fails gets `exclude_second_mode`, and is dropped if it still fails.
+
+**Still open.** Frames that resemble a defect stay alarms at their site, and take that class's picks. The limits start anew with each fit.
+Centered features with a much smaller gain are still not learned: an embedding that serves them has no norm column for the other sites.
+
+**Test.** `test_thousands_of_labels_of_frames_with_a_stuck_feature_erase_no_class`.

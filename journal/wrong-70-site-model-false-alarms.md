@@ -22,3 +22,19 @@ direction of the other labels, at a significance of 0.001. None of 1,800 insepar
 `test_site_model_learns_a_distant_class_whose_labels_do_not_cluster` had a lowest recall of 0.02 before, and has 0.46.
 
 **Open.** With five labels, the tester's script still gave a recall of 0.002 at one of two sites. The test's last case shows that with three.
+
+## Few labels
+
+Two causes remained. The pool holds the class's own frames, so three labels could rarely reach a significance of 0.001; it is now 0.02. And an isotropic
+prior lets five labels move a logit too little, most of all with many features. A shifted class now gets one more column, along its labels' mean, whose prior
+is wide for up to five labels. The table has the median and the lowest recall of 15 seeds, in percent, for a shift of 6 deviations.
+
+| Labels, features, defects among 3,000 frames | Before | Significance 0.02 | And the column, with a deviation of 2 | **With 4** |
+|---|--:|--:|--:|--:|
+| 3, 8, 30 | 0, 0 | 24, 0 | 29, 11 | 43, 19 |
+| 5, 8, 30 | 50, 22 | 50, 22 | 65, 31 | 78, 39 |
+| 5, 8, 150 | 24, 0 | 27, 4 | 28, 11 | 31, 13 |
+| 5, 32, 30 | 0, 0 | 0, 0 | 10, 5 | 25, 12 |
+
+False alarms stayed at or below 0.07%, and at 0 for 3 or 8 labels of an inseparable class. The wide prior for a class with 30 labels cost a
+class without labels 0.024 of its AP, so it narrows with the number of labels. Two labels give a median recall of 18%, and can still give none.

@@ -1,4 +1,4 @@
-# WRONG-74: a first fit on a small pool gave a useless model (partly fixed)
+# WRONG-74: a first fit on a small pool gave a useless model
 
 A developer who measured WRONG-40 found it in process. With centered features and 1,000 imported labels, the worst
 class had a mean AP of 0.08 after a fit on 700 units of 32 features, or on 1,500 units of 128.
@@ -29,3 +29,21 @@ pool's size, which is the likely cause of the fall.
 **Attempt at the open part.** Narrow a feature that was not located to its two fullest adjacent bins, if they hold 70% of
 the mass. Of 120 runs on uncentered features, 9 instead of 16 had a class below 0.5. But three runs fell from over 0.95 to
 below 0.5, and two of ten on 128 centered features from 0.99 to 0.57 and 0.74. It was not adopted.
+
+## The open part
+
+A feature whose mass spreads over insignificant bins kept a range that could be 100 times too wide, and the one variance step had 3% of the budget.
+Most of the rest went to covariances, which in such a pool are only noise. These features now get four sums of their sign and their log magnitude. Those are two values
+instead of 14 bins, and their noise is relative to the spread. The table gives the worst class's AP in percent, as the mean and the lowest of ten seeds.
+
+| Units × features, mean | Before | The sums refine all projected outputs | **They refine the compression of unlocated features** |
+|---|--:|--:|--:|
+| 400 × 32, 70 | 44, 5 | 97, 77 | 100, 100 |
+| 1,000 × 32, 298 | 88, 41 | 100, 100 | 100, 100 |
+| 1,500 × 128, 298 | 61, 37 | 65, 23 | 100, 99 |
+| 500 × 16, mixed units | 90, 68 | 99, 97 | 99, 97 |
+| 350 × 8, 0 | 94, 73 | 96, 91 | 96, 87 |
+| 350 × 8, 298 | 88, 12 | 87, 12 | 87, 12 |
+
+With 128 features, the random projection had mixed the unequal scales already. Located features are left alone, since a log magnitude would shrink
+a sparse feature's scale without limit. In the last row's failure, noise hid the pool from its count, so no fit ran and the labels trained in the placeholder.

@@ -57,3 +57,27 @@ several versions late, and the decay applies to every pool. Neither was adopted.
 
 **Four features.** A tester saw AP alternate between 1.00 and 0.30. Twelve runs of 30 versions in process did not
 reproduce that. The largest fall between versions was from 0.86 to 0.51, once, with about eight units of a class in the pool.
+
+## The published weights are a moving average
+
+Every sum moves a weak component by its noise: a candidate's negatives are renewed twice in an epoch, and gradient steps are a random walk.
+An average of the weights removes that, and unlike one of the probabilities it is a model of the same form. Picks still use the latest
+weights. The figures are the mean largest fall, the final AP and the AP after three batches, in percent, for classes of 12 units:
+
+| Variant | Seeds | Fall | Final | Third batch |
+|---|--:|--:|--:|--:|
+| Before | 10 | 13.5 | 71.7 | 55.9 |
+| `candidate_decay` of 0.1 | 10 | 16.2 | 71.6 | 54.5 |
+| An average over one epoch, which follows new precision at once | 10 | 2.1 | 81.4 | 50.1 |
+| It also follows the growth of the label count, which is noisy | 10 | 6.9 | 74.7 | 54.8 |
+| It follows new peaks of the confidence instead, and is shorter from 15 labels on | 10 | 5.0 | 77.2 | 48.7 |
+| **It follows new precision, and is shorter from 35 labels on** | 20 others | 3.8 | 80.1 | 55.2 |
+
+A whole epoch for all components cost `manifold` 1.1 ± 0.2 and `heating` 1.9 ± 0.5 over days 7 to 14 (at a rate of 1.5), and kept the weights of a poor first
+embedding for 20 rounds after its replacement. The earlier gain of a slower decay did not repeat with ten seeds.
+
+**The two tests that slots loosened** are strict for each seed again, and have 12 and 6 seeds instead of 3. The claim that they had passed by
+chance holds: without the average, 2 of 10 seeds forgot the class of 12 imported units, by 0.28 and 0.39. With it, and the limits of WRONG-40, the
+largest fall in 10 seeds was 0.01 in both tests' settings.
+
+**Still open.** With classes of 12 units and wrong labels, 2 of those 20 seeds fell by more than 0.1, and one by 0.22.

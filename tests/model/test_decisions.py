@@ -170,15 +170,8 @@ def test_the_site_model_stays_finite_on_degenerate_inputs(label_count, pool_coun
         (np.exp, 12, 150, 0.35),
         (np.positive, 4, 30, 0.2),
         (np.positive, 40, 540, 0.55),
-        pytest.param(
-            np.positive,
-            3,
-            30,
-            0.1,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="WRONG-70: too few labels"
-            ),
-        ),
+        (np.positive, 3, 30, 0.1),
+        (np.positive, 5, 150, 0.1),
     ],
 )
 def test_site_model_learns_a_distant_class_whose_labels_do_not_cluster(

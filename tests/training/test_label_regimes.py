@@ -30,41 +30,33 @@ def test_more_labels_do_not_hurt_even_after_the_defects_are_used_up(daily_precis
     assert np.all(daily_precisions > np.maximum.accumulate(daily_precisions) - 0.03)
 
 
-def test_class_with_too_few_units_for_a_confirmed_component_is_rarely_forgotten():
-    """About one seed in five forgets it, which is WRONG-9."""
+@pytest.mark.parametrize("seed", range(12))
+def test_class_with_too_few_units_for_a_confirmed_component_is_not_forgotten(seed):
     features, labels = draw_defects(8000, 48, class_count=2, defect_rate=0.0015, severity=7)
-    kept_count = 0
-    for seed in range(12):
-        run, curve = LearnerRun(features, labels, seed, label_error_rate=0), []
-        run.save_labels(np.flatnonzero(labels))
-        for _ in range(14):
-            run.run_round(300)
-            curve.append(measure_precisions(run, labels).mean())
-        kept_count += curve[-1] > max(*curve, 0.9) - 0.05
-    assert kept_count >= 8
+    run, curve = LearnerRun(features, labels, seed, label_error_rate=0), []
+    run.save_labels(np.flatnonzero(labels))
+    for _ in range(14):
+        run.run_round(300)
+        curve.append(measure_precisions(run, labels).mean())
+    assert curve[-1] > max(*curve, 0.9) - 0.05
 
 
-def assert_precision_stays_near_peak(defect_rate, seeds, **options):
+def assert_precision_stays_near_peak(defect_rate, seed, **options):
     features, labels = draw_defects(6000, 9, class_count=5, defect_rate=defect_rate, severity=5)
-    runs, curve = [LearnerRun(features, labels, seed, **options) for seed in seeds], []
+    run, curve = LearnerRun(features, labels, seed, **options), []
     for _ in range(18):
-        for run in runs:
-            run.run_round(300)
-        curve.append(np.mean([measure_precisions(run, labels) for run in runs]))
+        run.run_round(300)
+        curve.append(measure_precisions(run, labels).mean())
         assert curve[-1] > max(curve) - 0.05
 
 
-def test_mean_precision_of_rare_classes_in_a_small_pool_stays_near_its_peak():
-    assert_precision_stays_near_peak(0.004, range(6), label_error_rate=0)
+@pytest.mark.parametrize("seed", range(6))
+def test_precision_of_rare_classes_in_a_small_pool_stays_near_its_peak(seed):
+    assert_precision_stays_near_peak(0.004, seed, label_error_rate=0)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="WRONG-9: with classes of about 12 units, a later version can be much worse",
-)
 def test_precision_of_classes_with_twelve_units_stays_near_its_peak():
-    assert_precision_stays_near_peak(0.002, [1])
+    assert_precision_stays_near_peak(0.002, 1)
 
 
 def test_first_sum_of_noise_does_not_block_a_class_with_few_features():

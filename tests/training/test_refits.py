@@ -186,11 +186,6 @@ def test_periodic_refits_with_a_stuck_feature_keep_its_class_and_follow_the_drif
     assert projection_norms[1] < projection_norms[0] / 2
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="WRONG-40: with few features, labels of frames stuck beyond a defect erase its class",
-)
 def test_labels_of_frames_with_a_feature_stuck_beyond_a_defect_keep_its_class():
     run = create_run(POOL_SIZE, 4, seed=11)
     is_stuck = np.random.default_rng(20).random(POOL_SIZE - FIRST_POOL_SIZE) < 0.6
@@ -200,6 +195,24 @@ def test_labels_of_frames_with_a_feature_stuck_beyond_a_defect_keep_its_class():
         run.run_round(pick_count, POOL_SIZE)
         probabilities = predict_probabilities(run.get_classifier(), run.features[:FIRST_POOL_SIZE])
         assert compute_class_average_precision(run.labels[:FIRST_POOL_SIZE], probabilities)[1] > 0.7
+
+
+@pytest.mark.parametrize(
+    ("feature_count", "stuck_value"), [(4, 322), (4, 248), (8, 310), (8, 348), (32, 348)]
+)
+def test_thousands_of_labels_of_frames_with_a_stuck_feature_erase_no_class(
+    feature_count, stuck_value
+):
+    """Healthy frames have 298 in that feature, and those of class 1 have 310."""
+    run = create_run(POOL_SIZE, feature_count)
+    run.features[FIRST_POOL_SIZE::2, 0] = stuck_value
+    run.run_rounds(6, 200, pool_size=FIRST_POOL_SIZE)
+    labels = run.labels[:FIRST_POOL_SIZE]
+    for _ in range(12):
+        run.run_round(300, POOL_SIZE)
+        probabilities = predict_probabilities(run.get_classifier(), run.features[:FIRST_POOL_SIZE])
+        assert compute_class_average_precision(labels, probabilities)[1:].min() > 0.85
+        assert np.mean(probabilities[labels == 1, 0] < 0.8) > 0.85
 
 
 SHARED_CENTER_FAILURE = pytest.mark.xfail(

@@ -69,26 +69,30 @@ def test_pool_that_is_too_small_for_a_fit_gets_picks_and_a_model():
     assert measure_min_precision(run) > 0.9
 
 
-UNEVEN_RANGES_FAILURE = pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="WRONG-74: near the noise level, only some features get a narrow range",
-)
-
-
 @pytest.mark.parametrize(
     ("pool_size", "feature_count", "mean"),
     [
         (350, 8, 0),
         (700, 32, 0),
         (1500, 128, 0),
-        pytest.param(1000, 32, 298, marks=UNEVEN_RANGES_FAILURE),
+        (400, 32, 70),
+        (1000, 32, 298),
+        (1500, 128, 298),
     ],
 )
 def test_first_fit_on_a_small_pool_gives_a_usable_model(pool_size, feature_count, mean):
     run = create_run(4000, feature_count, mean=mean)
     run.save_labels(IMPORTED_ROWS)
     run.run_round(42, pool_size)
+    assert measure_min_precision(run) > 0.9
+
+
+def test_first_fit_on_a_small_pool_tolerates_sparse_binary_and_constant_features():
+    run, rng = create_run(4000, 32), np.random.default_rng(1)
+    run.features[:, -4:] = rng.random((len(run.labels), 4)) < [0, 0.05, 0.3, 0.5]
+    run.save_labels(IMPORTED_ROWS)
+    run.run_round(42, 1000)
+    assert read_section(run.state, EncoderFit).unlocated_features
     assert measure_min_precision(run) > 0.9
 
 

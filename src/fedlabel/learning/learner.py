@@ -41,6 +41,7 @@ from fedlabel.learning.selection.public_model import PoolSummary
 from fedlabel.learning.selection.selector import Selector
 from fedlabel.learning.selection.strata import Strata
 from fedlabel.learning.training import encoder_fitting
+from fedlabel.learning.training.averaging import create_average, read_averaged_components
 from fedlabel.learning.training.encoder_fitting import EncoderFit
 from fedlabel.learning.training.optimizer import Optimizer, Schedule, create_schedule
 from fedlabel.learning.training.statistics import Statistics, create_statistics
@@ -58,7 +59,7 @@ MIN_POOL_COUNT = 500
 class DefaultLearner:
     """Implements `fedlabel.learning.interface.Learner`."""
 
-    version = 6
+    version = 7
 
     def __init__(self, settings: LearnerSettings) -> None:
         parameters = parse_hyperparameters(settings.options)
@@ -203,7 +204,7 @@ class DefaultLearner:
         return weights
 
     def export_classifier(self, state: LearnerState) -> Classifier:
-        embedding, components = read_section(state, Embedding), read_section(state, Components)
+        embedding, components = read_section(state, Embedding), read_averaged_components(state)
         arrays = components.weights, components.biases, components.classes
         has_signal = self._optimizer.has_label_signal(components)
         return Classifier(embedding, *arrays, has_label_signal=has_signal)
@@ -238,7 +239,8 @@ class DefaultLearner:
         if encoder_fitting.is_standardized(fit.draft):
             return write_sections(schedule)
         classes = np.arange(1, self._settings.class_count)
-        return write_sections(schedule, create_components(read_section(state, Embedding), classes))
+        components = create_components(read_section(state, Embedding), classes)
+        return write_sections(schedule, components, create_average(components))
 
     def _add_classes(self, state: LearnerState) -> LearnerState:
         components = read_section(state, Components)
@@ -251,13 +253,14 @@ class DefaultLearner:
 
     def _install_embedding(self, state: LearnerState) -> LearnerState:
         """Return all sections that depend on the embedding, for that of the last fit."""
-        fit, components = read_section(state, EncoderFit), read_section(state, Components)
+        fit, components = read_section(state, EncoderFit), read_averaged_components(state)
         new = reduce_embedding(fit.draft, components.weights)
         codebook = fit.codebook if new is fit.draft else create_codebook(new.direction_count)
         old = read_section(state, Embedding)
         components = transfer_components(components, old, new, fit.is_merged)
         fit = replace(fit, draft=new, codebook=codebook, is_pending=False, notice_round_count=-1)
         sections = write_sections(fit, new, codebook, components, create_statistics(components))
+        sections |= write_sections(create_average(components))
         return sections | self._selector.create_sections(new, components, codebook, fit.unit_count)
 
     def _set_length(self, state: LearnerState, query: LearnerQuery) -> LearnerQuery:

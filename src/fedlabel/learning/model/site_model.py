@@ -38,7 +38,9 @@ _PASS_COUNT = 2
 _MAX_CLUSTER_SHARE = 0.1
 """Of the pool, near the labels of a class. It is about 0.5 if the features do not separate it."""
 _MIN_CLUSTER_LABEL_COUNT = 5
-_MAX_SHIFT_P_VALUE = 0.001
+_MAX_SHIFT_P_VALUE = 0.02
+_SHIFT_DEVIATION = 4.0
+"""Of a slope along the mean of a class with few labels, for each standard deviation of the pool."""
 
 
 def _fit_embedding(sample: np.ndarray) -> Embedding:
@@ -95,6 +97,19 @@ def _list_shifted_classes(
         if scipy.special.chdtrc(len(rows), statistic) < _MAX_SHIFT_P_VALUE:
             classes.append(int(label))
     return classes
+
+
+def _create_linear_basis(
+    embedded: np.ndarray, labels: np.ndarray, classes: list[int]
+) -> np.ndarray:
+    """Add the direction of each of `classes`. A few labels cannot outweigh an isotropic prior."""
+    labeled, pool = np.vsplit(embedded, [len(labels)])
+    axes = [_LINEAR_DEVIATION * np.eye(embedded.shape[1], dtype=np.float32)]
+    for rows in (labeled[labels == label] for label in classes):
+        shift = rows.mean(axis=0) - pool.mean(axis=0)
+        deviation = _SHIFT_DEVIATION * min(_MIN_CLUSTER_LABEL_COUNT / len(rows), 1)
+        axes.append(deviation * shift / (np.std(pool @ shift) + 1e-6))
+    return np.column_stack(axes)
 
 
 def _list_allowed_classes(probabilities: np.ndarray, labels: np.ndarray) -> np.ndarray:
@@ -162,14 +177,15 @@ def fit_site_model(
     values, vectors = np.linalg.eigh(similarities[landmark_rows].astype(np.float64))
     nystrom_basis = (_KERNEL_DEVIATION * vectors / np.sqrt(values.clip(1e-4))).astype(np.float32)
     constants = np.full((len(rows), 1), _BIAS_DEVIATION, np.float32)
-    columns = np.hstack([_LINEAR_DEVIATION * linear, similarities @ nystrom_basis, constants])
+    shifted_classes = _list_shifted_classes(linear, landmark_rows, labels)
+    linear_basis = _create_linear_basis(linear, labels, shifted_classes)
+    columns = np.hstack([linear @ linear_basis, similarities @ nystrom_basis, constants])
     probabilities = predict_probabilities(prior, rows)
     log_prior = np.log(probabilities + np.float32(1e-30))
     offsets = log_prior[:, 1:] - log_prior[:, :1]
     row_weights = np.ones((len(rows), 1), np.float32)
     is_separated = np.zeros(probabilities.shape, np.bool_)
-    classes = _list_clustered_classes(similarities, landmark_rows, labels)
-    classes += _list_shifted_classes(linear, landmark_rows, labels)
+    classes = _list_clustered_classes(similarities, landmark_rows, labels) + shifted_classes
     if classes:
         # The unlabeled frames of such a class could outweigh its labels. A preliminary pass, in
         # which `pool_sample` has at most the total weight of `labels`, finds them.
@@ -184,9 +200,9 @@ def fit_site_model(
         weights = _fit_weights(columns, offsets, is_allowed, row_weights)
         probabilities = compute_softmax(offsets + columns @ weights)
     linear_weights, kernel_weights, (biases,) = np.vsplit(
-        weights[:, prior.component_classes - 1], [embedding.output_count, -1]
+        weights[:, prior.component_classes - 1], [linear_basis.shape[1], -1]
     )
-    weights = np.vstack([_LINEAR_DEVIATION * linear_weights, nystrom_basis @ kernel_weights])
+    weights = np.vstack([linear_basis @ linear_weights, nystrom_basis @ kernel_weights])
     biases = prior.biases + _BIAS_DEVIATION * biases
     return replace(prior, biases=biases, kernel_term=replace(term, weights=weights))
 

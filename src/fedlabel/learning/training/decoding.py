@@ -23,6 +23,8 @@ _TAIL_DIRECTION_COUNT = 16
 _DISCRIMINANT_EXPONENT = 0.5
 """A precise mean is divided by the pool's variance to this power. That would amplify noise."""
 _PRIOR_LABEL_COUNT = 3
+_MAX_NEGATIVE_NORM = 0.4
+"""Of the negatives' mean. A larger one is one tight cluster, such as a stuck sensor's frames."""
 _SIGNIFICANCE_RANGE = (2.0, 4.0)
 """Of a signal's energy, in standard deviations of the energy of pure noise."""
 _MAX_BIAS_PENALTY = 2.3
@@ -57,7 +59,10 @@ def _estimate_negative_means(means: RunningMeans, power: float) -> tuple[np.ndar
     """Return the posterior means, and the factors that shrank them. `power` is a column's prior."""
     masses = np.maximum(means.values[-1] / MASS_GAIN, 0)
     scales = masses / (masses**2 + means.variances / power)
-    return scales * means.values[:-1], scales * masses
+    values = scales * means.values[:-1]
+    return values / np.maximum(
+        np.linalg.norm(values, axis=0) / _MAX_NEGATIVE_NORM, 1
+    ), scales * masses
 
 
 def compute_significances(components: Components, embedding: Embedding) -> np.ndarray:
@@ -98,7 +103,9 @@ def decode_components(
     values, noise = statistics.positives.values.astype(np.float64), statistics.positives.variances
     powers = (axes.T @ values[:-2]) ** 2
     energies = powers.sum(axis=0) + 1e-12
-    signals = np.maximum(energies - len(powers) * noise, 0)
+    # Labels add unit vectors. More energy than their mass allows is subtracted wrong labels.
+    max_signals = (np.maximum(values[-1] + np.sqrt(noise), 0) / MASS_GAIN) ** 2
+    signals = np.clip(energies - len(powers) * noise, 0, max_signals)
     confidences = signals / (signals + size * noise)
     means = values[:-1] / np.maximum((values[-1] + np.sqrt(noise)) / MASS_GAIN, np.sqrt(energies))
 

@@ -18,7 +18,7 @@ from fedlabel.learning.interface import LearnerSettings, RoundContext
 from fedlabel.learning.model.codebook import Codebook, create_codebook
 from fedlabel.learning.model.components import Components
 from fedlabel.learning.model.embedding import Embedding, compress_features, whiten_compressed
-from fedlabel.learning.training import clustering, merging, scaling, subspace, whitening
+from fedlabel.learning.training import clustering, merging, scaling, subspace, transfer, whitening
 
 FIT_SHARES = (0.8, 0.7)
 """Of the statistics budget, for a small pool and for a sufficient one. Histograms need the rest."""
@@ -58,6 +58,7 @@ class Step(StrEnum):
     MEANS = auto()
     SUBSPACE = auto()
     SCALE = auto()
+    SPREAD = auto()
     VARIANCE = auto()
     COVARIANCE = auto()
     FINAL_COVARIANCE = auto()
@@ -85,6 +86,11 @@ _STEPS = (
 )
 """The steps after the range search, with their relative budgets. Later ones correct earlier."""
 _FIRST_WHITENING_INDEX = 4
+_SMALL_POOL_STEPS = (
+    *[(Step.SPREAD, 0.25)] * _FIRST_WHITENING_INDEX,
+    *_STEPS[_FIRST_WHITENING_INDEX:],
+)
+"""For a fit with `unlocated_features`."""
 
 
 class EncoderFit(msgspec.Struct, frozen=True):
@@ -121,6 +127,8 @@ class EncoderFit(msgspec.Struct, frozen=True):
     """Whether the final `draft` also describes the population of the previous fit."""
     is_range_reused: bool = False
     """Whether this fit has skipped the range search."""
+    unlocated_features: tuple[int, ...] = ()
+    """Noise hid them in a small pool's last histogram, so their ranges may be far too wide."""
 
     @property
     def is_suspended(self) -> bool:
@@ -131,8 +139,12 @@ class EncoderFit(msgspec.Struct, frozen=True):
         return self.first_round_index == 0
 
     @property
+    def remaining_steps(self) -> tuple[tuple[Step, float], ...]:
+        return (_SMALL_POOL_STEPS if self.unlocated_features else _STEPS)[self.step_index :]
+
+    @property
     def step(self) -> Step:
-        return _STEPS[self.step_index][0] if self.is_range_final else Step.RANGES
+        return self.remaining_steps[0][0] if self.is_range_final else Step.RANGES
 
 
 def create_encoder_fit(feature_count: int) -> EncoderFit:
@@ -169,6 +181,14 @@ def merge_previous_fit(fit: EncoderFit, previous: Embedding, components: Compone
         draft = previous
     else:
         draft = merging.exclude_second_mode(previous, draft, weights, is_merged)
+
+    def loses_component(embedding: Embedding) -> bool:
+        is_changed = embedding is not fit.draft
+        return transfer.is_component_lost(components, previous, embedding, is_changed)
+
+    if fit.is_previous_precise and loses_component(draft):
+        draft = merging.exclude_second_mode(previous, draft, np.eye(len(weights)), is_merged)
+        draft = previous if loses_component(draft) else draft
     if draft is fit.draft:
         return replace(fit, is_merged=False)
     # The fitted cells cover only the new units, so all earlier frames would be novel.
@@ -198,6 +218,8 @@ def _compute_unit_vectors(fit: EncoderFit, features: np.ndarray) -> list[OuterPr
             rows = whitening.append_weight_column(subspace.COMPRESSED_GAIN * compressed)
         case Step.SUBSPACE:
             return [subspace.compute_iteration_vectors(fit.draft, compressed - fit.means)]
+        case Step.SPREAD:
+            rows = scaling.compute_spread_rows(compressed[:, fit.unlocated_features])
         case Step.VARIANCE:
             rows = whitening.compute_diagonal_rows(whitened)
         case Step.SCALE | Step.NORM:
@@ -312,7 +334,7 @@ def plan_fit_query(
     fit = replace(fit, rho_left=_compute_available_rho(fit, settings, context))
     sample_count = _count_sampled_units(fit)
     if fit.is_range_final:
-        shares = [share for _, share in _STEPS[fit.step_index :]]
+        shares = [share for _, share in fit.remaining_steps]
         rho = fit.rho_left * shares[0] / sum(shares)
     else:
         rho = min(0.1 * fit.rho_left, len(fit.ranges) * (_RANGE_SIGNAL / sample_count) ** 2 / 2)
@@ -346,6 +368,7 @@ def _apply_unit_count(
         start_round_index=context.admission_round_index,
         is_previous_precise=_is_precise(fit, settings),
         is_range_reused=_is_sufficient(fit),
+        unlocated_features=(),
     )
 
 
@@ -357,12 +380,13 @@ def _has_coverage(fit: EncoderFit, settings: LearnerSettings, rho: float, total:
     )
 
 
-def _apply_range_sum(fit: EncoderFit, total: np.ndarray) -> EncoderFit:
+def _apply_range_sum(fit: EncoderFit, settings: LearnerSettings, total: np.ndarray) -> EncoderFit:
     counts, edges = total.reshape(len(fit.ranges), -1), _get_range_edges(fit)
     if fit.step_index == 0:
         ranges = scaling.find_initial_ranges(fit.ranges, edges, counts)
         return replace(fit, ranges=ranges, step_index=1)
     ranges, is_resolved = scaling.narrow_ranges(fit.ranges, edges, counts, scaling.MIN_MASS_SHARE)
+    unlocated = np.flatnonzero(~scaling.find_located_features(counts, scaling.MIN_MASS_SHARE))
     fit = replace(fit, ranges=ranges, step_index=fit.step_index + 1)
     if fit.step_index < MAX_RANGE_QUERIES and not is_resolved.all():
         return fit
@@ -370,6 +394,8 @@ def _apply_range_sum(fit: EncoderFit, total: np.ndarray) -> EncoderFit:
     if size > MAX_RANGE_FEATURES:
         ranges, is_resolved = np.tile(ranges.mean(axis=0), (size, 1)), np.ones(size, bool)
     step_index = 0 if size > subspace.MIN_REDUCED_COUNT else _FIRST_WHITENING_INDEX
+    if step_index and len(unlocated) and not _is_precise(fit, settings):
+        fit, step_index = replace(fit, unlocated_features=tuple(unlocated.tolist())), 0
     draft = scaling.create_embedding(ranges, is_resolved)
     return replace(fit, draft=draft, is_range_final=True, step_index=step_index)
 
@@ -401,7 +427,7 @@ def apply_sum(
         )
     match fit.step:
         case Step.RANGES:
-            return _apply_range_sum(fit, total)
+            return _apply_range_sum(fit, settings, total)
         case Step.MEANS:
             means = whitening.estimate_means(total) / subspace.COMPRESSED_GAIN
             fit = replace(fit, means=means.astype(np.float32))
@@ -409,6 +435,8 @@ def apply_sum(
             draft = subspace.apply_iteration_sum(draft, fit.means, total)
         case Step.SCALE:
             draft = whitening.rescale_embedding(draft, total, math.sqrt(draft.direction_count))
+        case Step.SPREAD:
+            draft = scaling.apply_spread_sum(draft, list(fit.unlocated_features), total)
         case Step.VARIANCE:
             draft = whitening.standardize_embedding(draft, total)
             if fit.is_range_reused and _compute_median_gain(fit.draft, draft) > _MAX_VARIANCE_GAIN:

@@ -28,6 +28,8 @@ _ATYPICAL_STDS = 1.5
 """A label this close to the pool's mean along all components of its class is assumed wrong."""
 _MIN_PLAUSIBLE_LOGIT = -4.0
 """A defect label with a lower logit is likelier wrong than misclassified."""
+_MAX_NEGATIVE_LOGIT = 4.0
+"""A negative with a higher logit is wrong, or lies behind the class, where no turn excludes it."""
 _MAX_LOGIT = 60
 _SATURATED_RESIDUAL = 0.6
 _MODE_SLOPE = 1.5
@@ -36,7 +38,7 @@ _MIN_MODE_WEIGHT = 0.4
 """Its minimum for an insignificant direction. With few features, noise can block a whole class."""
 _EXPOSURE_GAIN = 0.3
 _LABEL_NOISE_PROBABILITY = 0.03
-"""Below this predicted probability, a defect label says little about the bias."""
+"""A label whose predicted probability is below this says little about the bias."""
 
 
 class StepPlan(NamedTuple):
@@ -137,13 +139,16 @@ def compute_label_vectors(
     rho = batch.remaining_rho * -math.expm1(-parameters.negative_rate * step_size)
     rho *= np.where(batch.labels > 0, 0.25, 1)  # A defect is worth more as a positive.
     hardness = np.exp(np.minimum(rivals - parameters.hard_negative_logit, 0))
+    hardness *= np.exp(np.minimum(_MAX_NEGATIVE_LOGIT - rivals, 0).clip(-_MAX_LOGIT))
     hardness *= np.where(components.is_confirmed, 1, _CANDIDATE_HARDNESS)
     negatives = hardness * np.sqrt(
         2 * rho[:, None] / np.maximum(compute_squared_norms(hardness), 1)
     )
 
     probabilities = 1 / (1 + np.exp(-logits))
-    weights = (is_rival | is_own & is_nearest) / (1 + _LABEL_NOISE_PROBABILITY / probabilities)
+    weights = (is_rival | is_own & is_nearest) / (
+        1 + 2 * _LABEL_NOISE_PROBABILITY * np.cosh(logits)
+    )
     indicators = 1.0 * (classes[:, None] == np.unique(classes[components.is_confirmed]))
     is_atypical = (projections > _ATYPICAL_STDS) @ indicators == 0
     counts = [

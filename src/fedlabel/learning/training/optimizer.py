@@ -16,6 +16,7 @@ from fedlabel.learning.model.embedding import Embedding, embed_features, normali
 from fedlabel.learning.rates import MAX_RATE, update_rates
 from fedlabel.learning.sections import join_columns, read_section, write_sections
 from fedlabel.learning.training import label_vectors
+from fedlabel.learning.training.averaging import update_average
 from fedlabel.learning.training.decoding import (
     compute_bias_penalties,
     compute_significances,
@@ -50,6 +51,10 @@ _GRADIENT_RECENCY_WEIGHT = 0.6
 _GRADIENT_PRIOR_PRECISION = 500
 _MAX_GRADIENT_MASS = 0.1
 """Bounds the total weight of the labels in one gradient step, and so the norm of the step."""
+_MIN_BIAS_OFFSET = -3.0
+_MIN_GRADIENT_LOGIT = -8.0
+"""What the gradient steps add along the mean of a component's positives. One site can have any
+number of normal frames there, so without both limits their labels would erase the class for all."""
 _SIGNAL_STDS = 4.5
 _MAX_LABEL_COUNT = 5000
 
@@ -134,7 +139,8 @@ class Optimizer:
                 join_columns(components, added), statistics, embedding, pool_count, self.parameters
             )
         schedule = self._advance_schedule(schedule, context, plan, opened, can_retire)
-        return write_sections(components, statistics, schedule)
+        average = update_average(state, components, plan.step_size)
+        return write_sections(components, statistics, schedule, average)
 
     def has_label_signal(self, components: Components) -> bool:
         """Return whether some component has more labels than the noise of its count explains."""
@@ -227,6 +233,18 @@ def _add_gradient_step(old: RunningMeans, plan: StepPlan, total: np.ndarray) -> 
     return replace(step, values=(old.values + gains * step.values).astype(np.float32))
 
 
+def _limit_gradient_step(
+    old: Statistics, new: RunningMeans, parameters: Hyperparameters
+) -> RunningMeans:
+    """Shorten the step from `old.gradients` to `new` so that it respects `_MIN_GRADIENT_LOGIT`."""
+    axes = parameters.gradient_gain * normalize_rows(old.positives.values.T.astype(np.float64)).T
+    start, steps = old.gradients.values, new.values - old.gradients.values
+    margins = np.maximum(np.sum(axes * start[:-1], axis=0) - _MIN_GRADIENT_LOGIT, 0)
+    excesses = np.maximum(-np.sum(axes * steps[:-1], axis=0) - margins, 0)
+    steps *= 1 - excesses / (excesses + margins + 1e-9)
+    return replace(new, values=start + steps)
+
+
 def _update_statistics(old: Statistics, plan: StepPlan, opened: LabelSum) -> Statistics:
     components, step_size, rates, *_, parameters = plan
     is_candidate = ~components.is_confirmed
@@ -261,4 +279,6 @@ def _update_statistics(old: Statistics, plan: StepPlan, opened: LabelSum) -> Sta
     steps = weights * opened.bias_gradients / (precisions + parameters.bias_prior_count)
     prior = replace(old.prior, precisions=retentions * old.prior.precisions)
     gradients = _add_gradient_step(old.gradients, plan, opened.gradients)
-    return Statistics(positives, negatives, gradients, old.bias_offsets + steps, precisions, prior)
+    offsets = np.maximum(old.bias_offsets + steps, _MIN_BIAS_OFFSET)
+    gradients = _limit_gradient_step(old, gradients, parameters)
+    return Statistics(positives, negatives, gradients, offsets, precisions, prior)

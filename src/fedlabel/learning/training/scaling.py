@@ -7,10 +7,12 @@ one found the central mass, until every feature's mass covers several bins.
 import math
 
 import numpy as np
+from msgspec.structs import replace
 
 from fedlabel.core.contribution import OuterProduct
 from fedlabel.learning.model.embedding import Embedding
-from fedlabel.learning.training.subspace import create_initial_projection
+from fedlabel.learning.training.subspace import COMPRESSED_GAIN, create_initial_projection
+from fedlabel.learning.training.whitening import append_weight_column, estimate_means
 
 LINEAR_BIN_COUNT = 14
 MIN_RESOLVED_BINS = 3
@@ -30,6 +32,11 @@ each would fill the principal subspace with the rarely active ones."""
 
 _MAGNITUDES = 8.0 ** np.arange(-16, 20) * 1.1
 _MAX_VALUE = float(np.finfo(np.float32).max)
+_SHIFTS = (0.0, 0.5, 1.0, 1.5, 2.0)
+_MEAN_SIGNS = (0.0, 0.383, 0.683, 0.866, 0.954)
+_GEOMETRIC_MEANS = (0.53, 0.6, 0.81, 1.19, 1.68)
+"""The mean sign and the geometric mean magnitude of a unit Gaussian around each of `_SHIFTS`."""
+_MAX_SPREAD_RATIO = 20
 
 
 def create_logarithmic_edges(feature_count: int) -> np.ndarray:
@@ -68,6 +75,12 @@ def pool_sparse_counts(counts: np.ndarray) -> np.ndarray:
     return np.where(is_significant, counts, counts.sum(axis=0) / math.sqrt(len(counts)))
 
 
+def find_located_features(counts: np.ndarray, min_mass_share: float) -> np.ndarray:
+    """Return whether the significant bins of each histogram hold `min_mass_share` of the units."""
+    totals = np.sum(counts, axis=1, where=counts > SIGNIFICANCE)
+    return np.asarray(totals > max(min_mass_share * counts.sum(axis=1).mean(), 0))
+
+
 def narrow_ranges(
     ranges: np.ndarray, edges: np.ndarray, counts: np.ndarray, min_mass_share: float
 ) -> tuple[np.ndarray, np.ndarray]:
@@ -81,9 +94,9 @@ def narrow_ranges(
     first = np.argmax(cumulative >= TAIL_FRACTION * totals, axis=1)
     end = np.argmax(cumulative >= (1 - TAIL_FRACTION) * totals, axis=1) + 1
     narrowed = np.take_along_axis(edges, np.column_stack([first, end]), axis=1)
-    is_located = totals > max(min_mass_share * counts.sum(axis=1).mean(), 0)
-    is_resolved = (end - first >= MIN_RESOLVED_BINS) | ~is_located[:, 0]
-    return np.where(is_located, narrowed, ranges), is_resolved
+    is_located = find_located_features(counts, min_mass_share)
+    is_resolved = (end - first >= MIN_RESOLVED_BINS) | ~is_located
+    return np.where(is_located[:, None], narrowed, ranges), is_resolved
 
 
 def find_initial_ranges(ranges: np.ndarray, edges: np.ndarray, counts: np.ndarray) -> np.ndarray:
@@ -93,9 +106,9 @@ def find_initial_ranges(ranges: np.ndarray, edges: np.ndarray, counts: np.ndarra
     insignificant bins, as it is around zero, its range includes both signs.
     """
     narrowed, _ = narrow_ranges(ranges, edges, pool_sparse_counts(counts), 0)
-    totals = np.sum(counts, axis=1, where=counts > SIGNIFICANCE, keepdims=True)
-    is_partial = (totals > 0) & (totals < MIN_MASS_SHARE * counts.sum(axis=1).mean())
-    return np.where(is_partial, np.abs(narrowed).max(axis=1, keepdims=True) * [-1, 1], narrowed)
+    is_partial = find_located_features(counts, 0) & ~find_located_features(counts, MIN_MASS_SHARE)
+    symmetric = np.abs(narrowed).max(axis=1, keepdims=True) * [-1, 1]
+    return np.where(is_partial[:, None], symmetric, narrowed)
 
 
 def create_embedding(ranges: np.ndarray, is_resolved: np.ndarray) -> Embedding:
@@ -121,3 +134,22 @@ def create_embedding(ranges: np.ndarray, is_resolved: np.ndarray) -> Embedding:
         outlier_thresholds=OUTLIER_THRESHOLDS[: MAX_OUTLIER_COLUMNS // (2 * size) * 2],
         has_products=size <= MAX_PRODUCT_FEATURES,
     )
+
+
+def compute_spread_rows(compressed: np.ndarray) -> np.ndarray:
+    """Return signs and log magnitudes. Unlike that of bins, their noise is relative to a spread."""
+    ratios = COMPRESSED_GAIN * np.abs(compressed) / _GEOMETRIC_MEANS[0]
+    log_ratios = np.log(np.clip(ratios, 1 / _MAX_SPREAD_RATIO, _MAX_SPREAD_RATIO))
+    return append_weight_column(np.column_stack([np.sign(compressed), log_ratios]))
+
+
+def apply_spread_sum(embedding: Embedding, columns: list[int], total: np.ndarray) -> Embedding:
+    """Fit the compression of `columns` to a Gaussian. `total` is in noise standard deviations."""
+    signs, log_ratios = estimate_means(total).reshape(2, -1)
+    shifts = np.interp(np.abs(signs), _MEAN_SIGNS, _SHIFTS)
+    gains = np.exp(log_ratios) * _GEOMETRIC_MEANS[0] / np.interp(shifts, _SHIFTS, _GEOMETRIC_MEANS)
+    centers, scales = np.array([embedding.centers, embedding.scales], np.float64)
+    scales[columns] *= gains
+    centers[columns] += np.sign(signs) * shifts * scales[columns] / COMPRESSED_GAIN
+    centers, scales = np.clip([centers, scales], -_MAX_VALUE, _MAX_VALUE).astype(np.float32)
+    return replace(embedding, centers=centers, scales=scales)
