@@ -2,6 +2,7 @@
 
 import itertools
 from statistics import NormalDist
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -34,25 +35,30 @@ FILLER_WEIGHT = MAX_FILLER_WEIGHT / FULL_WEIGHT
 
 
 class ShiftedNoise:
-    """A seeded sequence of draws, of which number `shifted_index` is `shift` higher."""
+    """A seeded sequence of draws. `shifts` are added to those of the given indexes."""
 
-    def __init__(self, seed, shifted_index=-1, shift=0):
+    def __init__(self, seed, shifts=None):
         self._generator, self._indexes = np.random.default_rng(seed), itertools.count()
-        self._shifted_index, self._shift = shifted_index, shift
+        self._shifts = shifts or {}
 
     def draw_gaussian(self, count, honest_site_count):
         value = round(self._generator.normal(0, NOISE_STD))
-        return np.array([value + self._shift * (next(self._indexes) == self._shifted_index)])
+        return np.array([value + self._shifts.get(next(self._indexes), 0)])
 
 
-def fill_slots(picks, filler_keys, noise):
-    """Return the weight of each drawn unit, the stages and the number of slots."""
-    search, units, stages = FillerSearch(SITE, PRIVACY, noise, len(picks)), list(picks), []
+def fill_slots(picks, filler_keys, noise, group_limits=(), site=SITE):
+    """Return the weight of each drawn unit, the stages and the number of slots.
+
+    With `group_limits`, a pick's number modulo 3 is its group.
+    """
+    search, fillers, stages = FillerSearch(site, PRIVACY, noise, len(picks)), [], []
+    is_excess = search.mark_excess_picks(np.array(picks) % 3, group_limits)
     while stage := search.plan_stage():
         stages.append(stage)
-        units += (fillers := sorted(key for key in filler_keys if stage[0] <= key < stage[1]))
-        search.add_stage(len(fillers))
-    kept = search.truncate_units()
+        fillers += (found := sorted(key for key in filler_keys if stage[0] <= key < stage[1]))
+        search.add_stage(len(found))
+    units = [picks[row] for row in np.argsort(is_excess, kind="stable")] + fillers
+    kept = search.truncate_units(np.count_nonzero(~is_excess))
     weights = np.zeros(len(units))
     weights[: kept.frame_count], weights[: kept.full_count] = FILLER_WEIGHT, 1
     return dict(zip(units, weights, strict=True)), stages, kept.frame_count
@@ -63,18 +69,33 @@ def measure_distance(first, second):
 
 
 @pytest.mark.parametrize("pool_size", [0, 30, 4000])
-def test_one_more_pick_changes_the_weights_by_one_and_a_filler(pool_size):
-    amplitude, distances = get_slot_noise(PRIVACY, True).picks.amplitude, []
+@pytest.mark.parametrize("group_limits", [(), (25, 0), (3, 40)])
+def test_one_more_pick_changes_the_weights_by_one_and_a_filler(pool_size, group_limits):
+    noise, distances = get_slot_noise(PRIVACY, True), []
     for seed, pick_count in enumerate(range(0, 160, 2)):
         generator = np.random.default_rng(seed)
         keys, picks = generator.random(pool_size).tolist(), list(range(1, pick_count + 1))
-        weights, *public = fill_slots(picks, keys, ShiftedNoise(seed))
+        weights, stages, slot_count = fill_slots(picks, keys, ShiftedNoise(seed), group_limits)
         for rank in range(0, pick_count + 1, 7):
-            more = [*picks[:rank], "added", *picks[rank:]]
-            other, *other_public = fill_slots(more, keys, ShiftedNoise(seed, 0, amplitude))
-            assert other_public == public and other.keys() == {"added", *weights}
+            added, shifts = 999 + rank, {0: noise.picks.amplitude}
+            shifts |= {added % 3: noise.groups.amplitude} if added % 3 and group_limits else {}
+            more = [*picks[:rank], added, *picks[rank:]]
+            other, *public = fill_slots(more, keys, ShiftedNoise(seed, shifts), group_limits)
+            assert public == [stages, slot_count] and other.keys() == {added, *weights}
             distances.append(measure_distance(weights, other))
     assert max(distances) == pytest.approx(1 + FILLER_WEIGHT)
+
+
+def test_group_of_one_class_keeps_the_same_picks_at_a_small_and_a_large_site():
+    keys, class_picks = np.random.default_rng(0).random(4000).tolist(), list(range(1, 300, 3))
+    kept_picks = []
+    for slot_count, other_count in (82, 5), (107, 45):
+        picks = class_picks + list(range(3, 3 + 3 * other_count, 3))
+        noise = mock.Mock(draw_gaussian=lambda *_, **__: np.zeros(1))
+        weights, *_ = fill_slots(picks, keys, noise, (45, 45), SiteSlots(slot_count, 222, 222, 1))
+        assert sum(weights[pick] == 1 for pick in picks) == 45 + other_count
+        kept_picks.append([pick for pick in class_picks if weights[pick] == 1])
+    assert kept_picks == [class_picks[:45]] * 2
 
 
 def test_one_more_filler_replaces_at_most_another_filler():
@@ -84,7 +105,7 @@ def test_one_more_filler_replaces_at_most_another_filler():
         picks = list(range(1, pick_count + 1))
         weights, stages, slot_count = fill_slots(picks, keys, ShiftedNoise(seed))
         for index, stage in enumerate(stages):
-            noise = ShiftedNoise(seed, 1 + index, amplitude)
+            noise = ShiftedNoise(seed, {1 + index: amplitude})
             other, *other_public = fill_slots(picks, [*keys, np.mean(stage)], noise)
             assert other_public == [stages, slot_count]
             distances.append(measure_distance(weights, other))
@@ -127,7 +148,7 @@ def test_one_more_pick_beside_blanks_adds_at_most_one_frame(mean_count):
         cutoffs, counts = draw_day(pick_counts, ShiftedNoise(seed))
         for index in range(len(counts)):
             is_added = np.arange(16) == index
-            other = draw_day(pick_counts + is_added, ShiftedNoise(seed, index, amplitude))
+            other = draw_day(pick_counts + is_added, ShiftedNoise(seed, {index: amplitude}))
             assert other[0] == cutoffs
             assert set((other[1] - counts) - is_added[: len(counts)]) <= {0, -(not counts[index])}
 
@@ -139,7 +160,12 @@ def test_noise_and_weights_fit_the_budgets(epsilon, has_fillers):
     noise, budgets = get_slot_noise(privacy, has_fillers), compute_budgets(privacy)
     label, total = budgets[Purpose.TRAINING], budgets[Purpose.TRAINING] + budgets[Purpose.SLOTS]
     limit = total * (1 + 1e-12)
-    assert noise.picks.amplitude**2 + (1 + has_fillers * FILLER_WEIGHT) ** 2 * label <= limit
+    assert (
+        noise.picks.amplitude**2
+        + noise.groups.amplitude**2
+        + (1 + has_fillers * FILLER_WEIGHT) ** 2 * label
+        <= limit
+    )
     assert noise.fillers.amplitude**2 + (2 * FILLER_WEIGHT) ** 2 * label <= limit
     failure_probability = NormalDist(0, noise.picks.std).cdf(-noise.compute_cutoff_margin())
     assert failure_probability <= privacy.delta * SLOT_DELTA_SHARE / 2

@@ -13,6 +13,7 @@ from fedlabel.core.accounting import FULL_WEIGHT, MAX_FILLER_WEIGHT
 from fedlabel.core.federation import SECONDS_PER_DAY, Shift
 from fedlabel.core.mechanisms.draw import DrawQuery
 from fedlabel.errors import EarlyClaimError
+from fedlabel.learning import planner
 from fedlabel.learning.calendars import get_frame_seconds
 from fedlabel.operations.backup.bulk_writes import delete_prefix
 from fedlabel.services.site import participant
@@ -27,6 +28,7 @@ from tests.support.protocol import (
     import_units,
     label_queue,
     list_assignments,
+    list_contributions,
     upload_frames,
 )
 
@@ -73,6 +75,18 @@ async def test_fillers_train_at_their_public_weight_in_a_shuffled_order():
     units = np.array([item.frame.unit for item in labeled], np.uint64)
     assert accounts.get_values(accounts.weights, units).tolist() == weights
     assert await get_label_versions(site, labeled) == {2}
+
+
+async def test_picks_beyond_the_limit_of_their_group_get_the_weight_of_fillers(monkeypatch):
+    monkeypatch.setattr(planner, "compute_group_limits", lambda *args: (-100,) * len(args[-1]))
+    alliance = create_alliance(is_scheduled=True, frame_count=3000, daily_label_budget=660)
+    await alliance.run_next_round()
+    log = alliance.sites["a"].participant.log
+    records = [record async for record in log.read_records(0, log.record_count)]
+    draw = list_contributions(records, DrawQuery)[0].draw
+    groups, weights = np.array(draw.pick_groups), draw.weights[: len(draw.pick_groups)]
+    assert set(weights[groups == 0]) == {FULL_WEIGHT}
+    assert set(weights[groups > 0]) == {MAX_FILLER_WEIGHT}
 
 
 async def test_early_claim_is_refused_until_frame_seconds_have_passed():

@@ -1,12 +1,16 @@
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from msgspec.structs import replace
 
 from fedlabel.core.batches import Budget
 from fedlabel.core.federation import SECONDS_PER_DAY, Federation, Member, PrivacySettings, Shift
 from fedlabel.learning import batching
 from fedlabel.learning.cadence import forecast_batches, forecast_cadence
+from fedlabel.learning.interface import PickLimits
 from tests.selection.test_calendars import MONDAY, ON_CALL, create_federation
+from tests.support.defect_data import draw_defects
+from tests.support.learner_run import LearnerRun
 
 WEEKDAYS_ONLY = {"closed_weekdays": ("sat", "sun")}
 
@@ -34,6 +38,19 @@ def test_scheduled_draws_wait_until_somebody_works(fields, hour, has_draw):
     budget = Budget().start_period(time // SECONDS_PER_DAY, {})
     assert bool(batching.plan_draw(federation, budget, time, True, is_scheduled=True)) == has_draw
     assert batching.plan_draw(federation, budget, time, True, is_scheduled=False)
+
+
+def test_tails_list_the_fillers_of_a_day_for_a_site_with_a_hundredth_of_a_large_pool():
+    federation = create_federation([7], 8, 17)
+    members = (replace(site, monthly_frame_count=10) for site in federation.members[1:])
+    small_site = replace(federation.members[0], monthly_frame_count=1)
+    federation = replace(federation, members=(small_site, *members))
+    plan = batching.plan_draw(federation, Budget(), MONDAY + 8 * 3600, True, True)
+    features, labels = draw_defects(200_000, feature_count=8)
+    run = LearnerRun(features, labels)
+    run.run_round(PickLimits(round(plan.pick_count), plan.class_limit, plan.ordinary_count))
+    listed_counts = run.draw.tails.rates * run.draw.tail_counts
+    assert listed_counts.max() / 81 > 7 * plan.sites[small_site.name].slot_count
 
 
 @settings(max_examples=40, deadline=None)

@@ -18,7 +18,7 @@ def test_inverse_probabilities_estimate_the_eligible_units_of_each_group(slot_co
     for _ in range(trial_count):
         uniforms, filler_uniforms = generator.random((2, len(units)))
         keys = filler_uniforms / (FILLER_WEIGHTS + 1e-12)
-        chances = UnitChances(units, uniforms, PROBABILITIES, FILLER_WEIGHTS, keys)
+        chances = UnitChances(units, uniforms, PROBABILITIES, FILLER_WEIGHTS, keys, 0 * units)
         picks = np.flatnonzero(chances.is_picked)
         fillers = np.setdiff1d(np.flatnonzero(keys < 0.3 * has_fillers), picks)
         drawn = np.append(chances.rank_picks(picks).astype(int), fillers[keys[fillers].argsort()])

@@ -215,7 +215,7 @@ class LearnerRun:
 def _create_plan(state, limits):
     """Return a draw without padding, in which site "a" has slots for all picks."""
     slots = SiteSlots(MAX_SLOT_COUNT, 10**9, 10**9)
-    plan = batching.DrawPlan("none", {"a": slots}, limits.max_count, limits.class_limit)
+    plan = batching.DrawPlan("none", {"a": slots}, *limits)
     return plan if limits.max_count else None
 
 

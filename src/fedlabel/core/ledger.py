@@ -28,6 +28,8 @@ class Draw(msgspec.Struct, frozen=True):
     day_counts: DayCounts = DayCounts()
     """Of that budget period, with this draw."""
     is_padded: bool = False
+    pick_groups: tuple[int, ...] = ()
+    """With fillers, the group of each pick. The picks are the first of `units`."""
 
 
 class Contribution(msgspec.Struct, frozen=True, omit_defaults=True):

@@ -38,6 +38,7 @@ class DrawPlan(NamedTuple):
     sites: dict[str, SiteSlots]
     pick_count: float
     class_limit: float
+    ordinary_count: int = 0
 
 
 def validate_daily_budget(federation: Federation) -> None:
@@ -133,7 +134,8 @@ def _plan_filled_draw(federation: Federation, budget: Budget) -> DrawPlan | None
     if not (is_day_unused or np.all(counts + plan.slot_counts <= allowances)):
         return None
     weights = np.full(len(sites), MAX_FILLER_WEIGHT)
-    return _create_plan(federation, "fillers", plan, allowances, allowances, weights)
+    draw = _create_plan(federation, "fillers", plan, allowances, allowances, weights)
+    return draw._replace(ordinary_count=slot_plans.count_ordinary_units(federation, plan))
 
 
 def _plan_blank_draw(

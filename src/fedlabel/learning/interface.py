@@ -43,6 +43,8 @@ class PickLimits(NamedTuple):
     max_count: int = 0
     class_limit: float = math.inf
     """Each site has slots for this many picks of one defect class, beside its usual share."""
+    ordinary_count: int = 0
+    """The ordinary units that the tails must list, so that even the smallest site finds fillers."""
 
     def compute_exclusive_limit(self, pick_count: float) -> float:
         """Return the expected number of `pick_count` picks that may be of any one defect class."""
@@ -98,6 +100,8 @@ class PickPlan(NamedTuple):
     """The estimated number of units above each of `tails.min_scores`, before sampling."""
     exclusive_count: float
     """The most picks of one defect class, up to `PickLimits.compute_exclusive_limit`."""
+    group_counts: tuple[float, ...] = ()
+    """For a `GroupLearner`, the expected picks of each group from group 1 on."""
 
 
 class UnitBatch(NamedTuple):
@@ -170,3 +174,11 @@ class FillerLearner(Protocol):
 
         If a site has too many picks, those with the highest weight for their probability go first.
         """
+
+
+@runtime_checkable
+class GroupLearner(Protocol):
+    """A learner whose picks form groups, each of which may turn out to hold a single class."""
+
+    def compute_pick_groups(self, state: LearnerState, batch: UnitBatch) -> np.ndarray:
+        """Return each unit's group. In all but group 0, a site limits its full-weight picks."""

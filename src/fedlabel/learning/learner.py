@@ -198,6 +198,10 @@ class DefaultLearner:
         is_tested = self._discovery.mark_tested_units(state, batch.features)
         return np.where(is_tested, 0, self._selector.compute_filler_weights(state, batch))
 
+    def compute_pick_groups(self, state: LearnerState, batch: UnitBatch) -> np.ndarray:
+        is_tested = self._discovery.mark_tested_units(state, batch.features)
+        return np.where(is_tested, 0, self._selector.compute_pick_groups(state, batch))
+
     def export_classifier(self, state: LearnerState) -> Classifier:
         embedding, components = read_section(state, Embedding), read_section(state, Components)
         arrays = components.weights, components.biases, components.classes

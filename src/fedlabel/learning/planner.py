@@ -26,6 +26,7 @@ from fedlabel.learning import batching
 from fedlabel.learning.interface import LearnerState, PickLimits, RoundContext
 from fedlabel.learning.selection.selector import is_pool_empty_since
 from fedlabel.learning.settings import get_learner
+from fedlabel.learning.slot_plans import compute_group_limits
 
 _TOLERANCE = 1e-4
 """Relative to the largest magnitude in an array. It absorbs differences between BLAS builds."""
@@ -63,7 +64,9 @@ def create_context(state: PublicState) -> RoundContext:
     budget = compute_budgets(federation.privacy)[Purpose.STATISTICS]
     remaining_charge = budget - int(spent_charge)
     cohort_rho = (budget - cohorts.charges) * charge_to_rho(1)
-    plan = _plan_draw(state)
+    limits = PickLimits()
+    if plan := _plan_draw(state):
+        limits = PickLimits(round(plan.pick_count), plan.class_limit, plan.ordinary_count)
     return RoundContext(
         round_index=state.round_index,
         query_index=current.learner_query_count,
@@ -74,7 +77,7 @@ def create_context(state: PublicState) -> RoundContext:
         version=state.lineage.version + 1,
         new_label_estimate=state.batch.pick_count,
         assigned_estimate=state.assigned_estimate,
-        pick_limits=PickLimits(round(plan.pick_count), plan.class_limit) if plan else PickLimits(),
+        pick_limits=limits,
         can_defer_training=state.can_defer_training,
         cohort_rho_left=dict(zip(cohorts.round_indexes.tolist(), cohort_rho.tolist(), strict=True)),
         day=state.budget.day,
@@ -129,8 +132,9 @@ def _plan_final_query(state: PublicState, context: RoundContext) -> FinalQuery:
     count = float(picks.expected_count)
     if plan.padding != "none" and count < _MIN_PLANNED_SHARE * plan.pick_count:
         return ConfirmationQuery()
-    day = state.budget.day
-    return DrawQuery(plan.padding, plan.sites, day, picks.tails, picks.tail_counts, count)
+    day, group_counts = state.budget.day, picks.group_counts if plan.padding == "fillers" else ()
+    limits = compute_group_limits(state.get_federation(), plan.class_limit, group_counts)
+    return DrawQuery(plan.padding, plan.sites, day, picks.tails, picks.tail_counts, count, limits)
 
 
 def count_expiry_gap_days(state: PublicState) -> int:

@@ -7,6 +7,7 @@ so that a defect's picks do not depend on which site holds it.
 import bisect
 import functools
 import math
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -34,7 +35,9 @@ _MAX_DAILY_BATCH_COUNT = 4
 _CLASS_SHARE = 0.3
 """Of that team's full-weight slots."""
 _CLASS_EXCESS_FACTOR = 2
-"""A class can exceed its limit by this. If only a small site then cut picks, that would show it."""
+"""Every site has slots for this multiple of the class limit, and cuts a group beyond it."""
+_FILLER_SAMPLE_FACTOR = 4
+"""A draw takes more fillers than slots, and must leave those that may be of a known class."""
 _DIRECTED_SHARE = 0.7
 """The picks that are not ordinary frames. The others rank last, and may lose their weight."""
 _BATCH_MARGIN_STDS = 3.0
@@ -121,6 +124,21 @@ def count_daily_batches(federation: Federation, plan: SlotPlan) -> float:
     capacities = [compute_daily_slot_count(site, timing) for site in members]
     count = federation.daily_label_budget / plan.slot_counts.sum()
     return float(min(math.floor(count) or count, (capacities / plan.slot_counts).min()))
+
+
+def count_ordinary_units(federation: Federation, plan: SlotPlan) -> int:
+    """Return the size of a sample of all pools that holds a day's fillers for every site."""
+    draw_count = math.ceil(count_daily_batches(federation, plan))
+    sample_counts = plan.slot_counts / compute_site_shares(federation)
+    return int(_FILLER_SAMPLE_FACTOR * draw_count * sample_counts.max())
+
+
+def compute_group_limits(
+    federation: Federation, class_limit: float, group_counts: Sequence[float]
+) -> tuple[int, ...]:
+    """Allow for one class beside the largest site's usual share of each group's picks."""
+    share = compute_site_shares(federation).max()
+    return tuple(int(_CLASS_EXCESS_FACTOR * class_limit + share * count) for count in group_counts)
 
 
 def plan_manual_draw(federation: Federation) -> SlotPlan:

@@ -12,6 +12,7 @@ from fedlabel.core.noise import NoiseSource
 from fedlabel.core.refusals import require
 
 MAX_SLOT_COUNT = 50_000
+MAX_GROUP_COUNT = 10_000
 
 Padding = Literal["fillers", "blanks", "none"]
 """What takes the slots that the picks leave. Only manual rounds have "none"."""
@@ -48,6 +49,8 @@ class DrawQuery(_EmptyQuery, frozen=True, tag="draw"):
     """The estimated size of each stratum's tail. Only `site-quota` allocation reads it."""
     pick_count: float
     """The expected picks of all sites. No promise and no privacy bound depends on it."""
+    group_limits: tuple[int, ...] = ()
+    """With fillers, a site's mean number of full-weight picks in each group from group 1 on."""
 
     @property
     def max_slot_count(self) -> int:
@@ -55,6 +58,8 @@ class DrawQuery(_EmptyQuery, frozen=True, tag="draw"):
 
     def validate(self) -> None:
         self.tails.validate()
+        group_count = len(self.group_limits)
+        require(group_count <= MAX_GROUP_COUNT, f"a draw cannot limit {group_count} groups")
         for name, site in self.sites.items():
             require(
                 0 < site.slot_count <= MAX_SLOT_COUNT

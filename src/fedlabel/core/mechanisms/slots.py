@@ -8,8 +8,11 @@ docs/privacy.md has the argument.
 
 import functools
 import math
+from collections.abc import Sequence
 from statistics import NormalDist
 from typing import NamedTuple
+
+import numpy as np
 
 from fedlabel.core.accounting import (
     FULL_WEIGHT,
@@ -29,6 +32,8 @@ _FIRST_POOL_SIZE = 50_000
 """The first stage draws the missing fillers if the weights of the site's units add up to this."""
 _MAX_RATE = 1e4
 _STAGE_FACTOR_RANGE = (1.1, 16)
+_GROUP_PERCENTAGE = 15
+"""Of what a pick pays for noise in a draw with fillers. No margin depends on a group's noise."""
 _USUAL_DAY_DRAW_COUNT = 16
 """`compute_day_margin` is tight for this many draws, and valid for any number."""
 
@@ -50,6 +55,7 @@ class CountNoise(NamedTuple):
 
 class SlotNoise(NamedTuple):
     picks: CountNoise
+    groups: CountNoise
     fillers: CountNoise
     delta: float
     """For each of the two ways in which a draw's noise can exceed its margin."""
@@ -81,12 +87,15 @@ def get_slot_noise(settings: PrivacySettings, has_fillers: bool) -> SlotNoise:
     budgets = compute_budgets(settings)
     training = budgets[Purpose.TRAINING]
 
-    def create_noise(weight: int) -> CountNoise:
+    def create_noise(weight: int, percentage: int = 100) -> CountNoise:
         label_charge = -(-training * weight**2 // FULL_WEIGHT**2)
-        return CountNoise(math.isqrt(budgets[Purpose.SLOTS] + training - label_charge))
+        charge = budgets[Purpose.SLOTS] + training - label_charge
+        return CountNoise(math.isqrt(charge * percentage // 100))
 
+    pick_weight = FULL_WEIGHT + has_fillers * MAX_FILLER_WEIGHT
     return SlotNoise(
-        create_noise(FULL_WEIGHT + has_fillers * MAX_FILLER_WEIGHT),
+        create_noise(pick_weight, 100 - has_fillers * _GROUP_PERCENTAGE),
+        create_noise(pick_weight, has_fillers * _GROUP_PERCENTAGE),
         create_noise(2 * MAX_FILLER_WEIGHT),
         0.99 * settings.delta * SLOT_DELTA_SHARE / 2,
     )
@@ -121,7 +130,7 @@ class FillerSearch:
         self._slot_count = site.slot_count
         self._noise = get_slot_noise(settings, has_fillers=True)
         self._source = source
-        self._pick_count = self._unit_count = pick_count
+        self._unit_count = pick_count
         self._noisy_pick_count, self._shift = self._noise.picks.draw_count(pick_count, source)
         self._noisy_filler_count = 0.0
         self._stage_count = 0
@@ -147,11 +156,23 @@ class FillerSearch:
         self._unit_count += filler_count
         self._stage_count += 1
 
-    def truncate_units(self) -> Truncation:
+    def mark_excess_picks(self, groups: np.ndarray, limits: Sequence[int]) -> np.ndarray:
+        """Return which of the ranked picks are beyond the noisy limit of their group.
+
+        The limits are equal at all sites, so a group of one class is cut alike at any of them.
+        """
+        is_excess = np.zeros(len(groups), np.bool_)
+        for group, limit in enumerate(limits, 1):
+            shift = self._noise.groups.draw_count(0, self._source)[1]
+            is_excess[np.flatnonzero(groups == group)[max(0, limit + shift) :]] = True
+        return is_excess
+
+    def truncate_units(self, pick_count: int) -> Truncation:
+        """`pick_count` omits the excess picks, which rank between the others and the fillers."""
         available_count = math.floor(max(map(self._count_available, (False, True))))
         count = max(0, min(self._slot_count, available_count, self._unit_count))
         cutoff = count - self._noise.compute_cutoff_margin() + self._shift
-        return Truncation(count, max(0, min(cutoff, count, self._pick_count)), count)
+        return Truncation(count, max(0, min(cutoff, count, pick_count)), count)
 
     def _count_available(self, has_picks: bool) -> float:
         margin = self._noise.compute_length_margin(self._stage_count, has_picks)

@@ -96,14 +96,24 @@ def compute_vectors(
     return blocks
 
 
+def _compute_chances(groups: Groups, scores: list[np.ndarray]) -> tuple[np.ndarray, np.ndarray]:
+    """Return each unit's group in each matrix, and the probability that this group picks it."""
+    memberships = list(_iterate_memberships(scores))
+    members = np.array([start + columns for start, columns, _ in memberships])
+    margins = np.array([row for *_, row in memberships]) - groups.thresholds[members]
+    return members, groups.rates[members] * _compute_weights(margins)
+
+
 def compute_probabilities(
     groups: Groups, settings: LearnerSettings, scores: list[np.ndarray], remaining_rho: np.ndarray
 ) -> np.ndarray:
-    total = sum(
-        groups.rates[start + columns] * _compute_weights(row - groups.thresholds[start + columns])
-        for start, columns, row in _iterate_memberships(scores)
-    )
+    total = _compute_chances(groups, scores)[1].sum(axis=0)
     return np.asarray(np.minimum(_compute_availability(remaining_rho, settings) * total, 1))
+
+
+def find_likeliest_groups(groups: Groups, scores: list[np.ndarray]) -> np.ndarray:
+    members, probabilities = _compute_chances(groups, scores)
+    return np.asarray(members[probabilities.argmax(axis=0), np.arange(members.shape[1])])
 
 
 def compute_filler_weights(groups: Groups, scores: list[np.ndarray]) -> np.ndarray:

@@ -40,6 +40,8 @@ MAX_UNRESOLVED_SHARE = 0.4
 MIN_REMAINING_UNIT_COUNT = 60
 """Five times the noise of a calibration. A pool with fewer units counts as used up."""
 _RAMP_START_SHARE = 0.3
+_MAX_ORDINARY_FACTOR = 3
+"""Bounds the units that are fetched for the fillers of a tiny site, relative to all others."""
 _MIN_POOL_SHARE = 0.5
 """A histogram that counts less of the expected pool may have missed a site's shards."""
 
@@ -178,10 +180,13 @@ class Selector:
                 return write_sections(selection)  # A repetition has more noise than the original.
             strata = read_section(state, Strata)
             unit_count = max(self._parameters.max_fetched_count, 10 * count)
+            ordinary_count = min(
+                context.pick_limits.ordinary_count, _MAX_ORDINARY_FACTOR * unit_count
+            )
             return write_sections(
                 replace(selection, histogram_admission_index=admission_index),
                 pool_summary.update_bands(pool, histogram.certain_counts, strata.is_band),
-                tails.choose_tails(strata, histogram, unit_count, context.age_days),
+                tails.choose_tails(strata, histogram, unit_count, ordinary_count, context.age_days),
             )
         if query.name == "cluster":
             total = total / self._settings.noise_std
@@ -216,7 +221,8 @@ class Selector:
         count = min(float(selection.groups.pick_counts.sum()), context.pick_limits.max_count)
         if not (selection.has_units or context.assigned_estimate or has_fit):
             return None
-        return PickPlan(sample.tails, count, sample.counts, min(count, selection.class_limit))
+        limit, group_counts = min(count, selection.class_limit), selection.groups.pick_counts[1:]
+        return PickPlan(sample.tails, count, sample.counts, limit, tuple(group_counts.tolist()))
 
     def compute_probabilities(self, state: LearnerState, batch: UnitBatch) -> np.ndarray:
         groups, scores = self._score_picks(state, batch)
@@ -226,6 +232,9 @@ class Selector:
 
     def compute_filler_weights(self, state: LearnerState, batch: UnitBatch) -> np.ndarray:
         return calibration.compute_filler_weights(*self._score_picks(state, batch))
+
+    def compute_pick_groups(self, state: LearnerState, batch: UnitBatch) -> np.ndarray:
+        return calibration.find_likeliest_groups(*self._score_picks(state, batch))
 
     def _score_picks(
         self, state: LearnerState, batch: UnitBatch

@@ -72,9 +72,9 @@ def read_histogram(
 
 
 def choose_tails(
-    strata: Strata, histogram: Histogram, unit_count: float, age_days: float
+    strata: Strata, histogram: Histogram, unit_count: float, ordinary_count: float, age_days: float
 ) -> TailSample:
-    """Sample about `unit_count` units from tails that each hold `min_fraction` of the pool."""
+    """Sample about `unit_count` units, and at least `ordinary_count` from the largest band."""
     counts, certain_counts, bin_std = histogram
     pool_count = certain_counts[:, 0].sum()
     fair_depth = compute_fair_limit(certain_counts[:, 0], _DEPTH_SHARE * unit_count)
@@ -82,5 +82,7 @@ def choose_tails(
     is_deep = (certain_counts > depth) & (strata.max_thresholds[:, None] >= SCORE_EDGES)
     indices = np.maximum(is_deep.sum(axis=1) - 1, 0) * (pool_count > unit_count)
     tail_counts = np.maximum(counts[np.arange(len(indices)), indices], 1)
-    rates = np.minimum(compute_fair_limit(tail_counts, unit_count) / tail_counts, 1)
+    limits = np.full(len(tail_counts), compute_fair_limit(tail_counts, unit_count))
+    limits[np.argmax(tail_counts * strata.is_band)] = max(limits[0], ordinary_count)
+    rates = np.minimum(limits / tail_counts, 1)
     return TailSample(Tails(SCORE_EDGES[indices], rates), tail_counts, age_days)

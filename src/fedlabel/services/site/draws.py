@@ -16,7 +16,7 @@ from fedlabel.core.mechanisms.slots import (
     truncate_picks,
 )
 from fedlabel.core.noise import NoiseSource
-from fedlabel.learning.interface import FillerLearner, UnitBatch
+from fedlabel.learning.interface import FillerLearner, GroupLearner, UnitBatch
 from fedlabel.learning.settings import get_learner
 from fedlabel.services.site.isolation import Result, sum_isolated_rows
 from fedlabel.services.site.state import SiteState
@@ -39,6 +39,8 @@ class UnitChances(NamedTuple):
     filler_weights: np.ndarray
     filler_keys: np.ndarray
     """Any other unit is a filler if its key is below the rate of fillers."""
+    groups: np.ndarray
+    """Those of a `GroupLearner` for the picks, and otherwise 0."""
 
     @property
     def is_picked(self) -> np.ndarray:
@@ -59,18 +61,22 @@ def compute_chances(
 ) -> UnitChances:
     public, learner = state.public, get_learner(state.public.get_federation())
 
-    def compute_rows(method: Callable[..., np.ndarray]) -> np.ndarray:
+    def compute_rows(method: Callable[..., np.ndarray], rows: UnitBatch = batch) -> np.ndarray:
         def compute_chunk(chunk: UnitBatch, limits: np.ndarray) -> Result:
             return np.zeros(0, np.int64), method(public.learner, chunk) * limits
 
-        return sum_isolated_rows(public, compute_chunk, batch, np.ones(len(units)), 0)[1]
+        return sum_isolated_rows(public, compute_chunk, rows, np.ones(len(rows.features)), 0)[1]
 
     probabilities, weights = compute_rows(learner.compute_pick_probabilities), np.ones(len(units))
     if isinstance(learner, FillerLearner):
         weights = compute_rows(learner.compute_filler_weights)
     uniforms, filler_uniforms = (mix_bits(units ^ np.uint64(salt)) * 2.0**-64 for salt in salts)
     keys = filler_uniforms / (weights + _MIN_FILLER_WEIGHT)
-    return UnitChances(units, uniforms, probabilities, weights, keys)
+    chances = UnitChances(units, uniforms, probabilities, weights, keys, np.zeros(len(units), int))
+    if isinstance(learner, GroupLearner):
+        picks = UnitBatch._make(column[chances.is_picked] for column in batch)
+        chances.groups[chances.is_picked] = compute_rows(learner.compute_pick_groups, picks)
+    return chances
 
 
 async def _read_in_order(read_frames: FrameReader, units: np.ndarray) -> list[Frame]:
@@ -106,12 +112,17 @@ async def draw_slots(
     site, budget = query.sites[site_name], state.public.budget
     privacy, day = state.public.get_federation().privacy, state.ledger.get_day_counts(state.public)
     max_count = max(0, min(site.slot_count, site.draw_allowance - day.frame_count))
-    picks = chances.rank_picks(pick_rows)
+    picks, groups = chances.rank_picks(pick_rows), np.zeros(0, int)
     if query.padding == "fillers":
         frames = await _read_in_order(read_frames, picks)
         search = FillerSearch(site, privacy, source, len(frames))
+        units = np.array([frame.unit for frame in frames], np.uint64)
+        groups = chances.groups[chances.units.searchsorted(units)]
+        is_excess = search.mark_excess_picks(groups, query.group_limits)
+        rows = np.argsort(is_excess, kind="stable")
+        frames, groups = [frames[row] for row in rows], groups[rows]
         frames += await _draw_fillers(search, chances, pick_rows, read_frames)
-        kept = search.truncate_units()
+        kept = search.truncate_units(np.count_nonzero(~is_excess))
     elif query.padding == "none":
         frames = await _read_in_order(read_frames, picks[:max_count])
         kept = Truncation(len(frames), len(frames), len(frames))
@@ -131,5 +142,6 @@ async def draw_slots(
         budget.period_index,
         DayCounts(day.frame_count + kept.frame_count, day.noisy_count + kept.noisy_count),
         is_padded=query.padding != "none",
+        pick_groups=tuple(groups.tolist()),
     )
     return draw, frames[: kept.frame_count]

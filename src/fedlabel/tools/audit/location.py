@@ -113,6 +113,10 @@ def run_trial(options: WorldOptions, seed: int) -> Trial:
         worlds = [World(options, alliance.sites, holder, seed), add_world(other, seed)]
         if not is_symmetric:
             worlds += [add_world(name, seed + _SEED_OFFSET) for name in (holder, other)]
+            # With equal noise, both suspects cut a class's picks alike, which lowers the variance.
+            for index, world in enumerate(worlds):
+                for name in SUSPECTS:
+                    alliance.noises[world.sites[name]].count_seed = seed + index // 2 * _SEED_OFFSET
         while alliance.round_index < options.round_count and not alliance.has_diverged:
             for world in worlds:
                 world.upload_frames(alliance)

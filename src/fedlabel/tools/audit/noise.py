@@ -11,6 +11,8 @@ class AuditNoise:
     def __init__(self, seed: int, noise_scale: float, has_barrier: bool) -> None:
         """A `noise_scale` below 1 and a false `has_barrier` are faults that audits must detect."""
         self.seed = seed
+        self.count_seed: int | None = None
+        """Replaces `seed` for the noise of a draw's counts, which one site draws alone."""
         self._noise_scale = noise_scale
         self._has_barrier = has_barrier
         self._step_count = 0
@@ -19,6 +21,8 @@ class AuditNoise:
     def start_step(self) -> None:
         self._step_count += 1
         self._gaussians = SeededNoise(self.seed + (self._step_count << 65))
+        count_seed = self.seed if self.count_seed is None else self.count_seed
+        self._counts = SeededNoise(count_seed + (self._step_count << 65))
         self._uniforms = SeededNoise(self.seed + (self._step_count << 65) + (1 << 64))
         self.gaussian_count = 0
         """The step's calls of `draw_gaussian` so far."""
@@ -32,7 +36,8 @@ class AuditNoise:
         self._queued_uniforms = [*values[:index], *values[index + 1 :], values[index]]
 
     def draw_gaussian(self, count: int, honest_site_count: int) -> np.ndarray:
-        samples = self._gaussians.draw_gaussian(count, honest_site_count) * self._noise_scale
+        source = self._counts if honest_site_count == 1 else self._gaussians
+        samples = source.draw_gaussian(count, honest_site_count) * self._noise_scale
         shift = self.shifts.get(self.gaussian_count, 0)
         self.gaussian_count += 1
         return np.asarray(samples, np.int64) + shift

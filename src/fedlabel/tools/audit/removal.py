@@ -121,13 +121,17 @@ class _PairedAlliance(StaffedAlliance):
         privacy, row = self.federation.privacy, units.index(replay.unit)
         noise = get_slot_noise(privacy, has_fillers)
         amplitude = (noise.fillers if count_index else noise.picks).amplitude
-        self.noises[shadow].shifts[count_index] = -amplitude
+        shifts = self.noises[shadow].shifts
+        shifts[count_index] = -amplitude
+        if row < len(draw.pick_groups) and (group := draw.pick_groups[row]):
+            shifts[group] = -noise.groups.amplitude
         if draw.weights[row]:
             self.noises[shadow].move_uniform(row, len(draw.slot_rows))
         pick_distance = FULL_WEIGHT + has_fillers * MAX_FILLER_WEIGHT
         replay.max_distance = 2 * MAX_FILLER_WEIGHT if count_index else pick_distance
         budgets = compute_budgets(privacy)
-        replay.label_charge = budgets[Purpose.SLOTS] + budgets[Purpose.TRAINING] - amplitude**2
+        noise_charge = sum(shift**2 for shift in shifts.values())
+        replay.label_charge = budgets[Purpose.SLOTS] + budgets[Purpose.TRAINING] - noise_charge
 
     async def observe_step(self, observation: Observation) -> None:
         query, vectors, shadow_vectors = observation

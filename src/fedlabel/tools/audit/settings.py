@@ -183,7 +183,7 @@ class World:
     ) -> None:
         self._options = options
         self._setting = SETTINGS[options.setting]
-        self._sites = sites
+        self.sites = sites
         self._holder = holder
         self._seed = seed
         self._upload_count = 0
@@ -210,13 +210,13 @@ class World:
             ):
                 self._upload_count += 1
                 self._ingest_defects(daily_count, self._upload_count)
-        if setting.has_import and round_index == _IMPORT_ROUND and self._holder in self._sites:
+        if setting.has_import and round_index == _IMPORT_ROUND and self._holder in self.sites:
             frames = draw_frames(_IMPORT_LABELS, np.random.default_rng([self._seed, 2]), width)
             rows = zip(frames.frame_ids.to_pylist(), frames.features, strict=True)
             labeled = [
                 (Frame(hash_unit(id_, None), id_, row), parse_label(id_)) for id_, row in rows
             ]
-            alliance.run(self._sites[self._holder].queue.import_labels(labeled))
+            alliance.run(self.sites[self._holder].queue.import_labels(labeled))
 
     def _ingest_defects(self, count: int, upload_index: int) -> None:
         generator = np.random.default_rng([self._seed, 1, upload_index])
@@ -226,9 +226,9 @@ class World:
         self._ingest(self._holder, frames)
 
     def _ingest(self, site_name: str, frames: FrameBatch) -> None:
-        if site_name in self._sites and len(frames.features):
+        if site_name in self.sites and len(frames.features):
             features = frames.features.copy()
             features[:, -1] += self._options.camera_offset * (site_name == SUSPECTS[1])
             is_kept = frames.frame_ids.to_numpy(zero_copy_only=False) != self.omitted_frame_id
             batch = FrameBatch(frames.frame_ids.filter(is_kept), features[is_kept])
-            self._sites[site_name].pool.ingest(batch)
+            self.sites[site_name].pool.ingest(batch)
