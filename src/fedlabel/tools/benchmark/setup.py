@@ -48,8 +48,8 @@ class BenchmarkSettings:
     cache_directory: Path | None = None
 
     def get_round_time(self, index: int) -> int:
-        """The first timed round is at midnight, so it admits uploads."""
-        return MIDNIGHT + (index - self.warmup_round_count) * ROUND_SECONDS
+        """A later start than midnight would give the first batches fillers."""
+        return MIDNIGHT + index * ROUND_SECONDS
 
 
 def _create_site(workload: Workload, settings: BenchmarkSettings, index: int) -> SiteSpec:
