@@ -141,7 +141,7 @@ def measure_run(directory: Path, executable: Path, run: Run) -> Run:
     staffing = run.profile + "+absences" * (run.condition == "ordinary")
     dataset = Dataset(directory / run.scenario, staffing, run.seed)
     dataset.scenario = add_incident(dataset.scenario, run.condition, run.seed)
-    options = ["--engine", "in-process", "--seed", str(run.seed)]
+    options = ["--engine", "in-process", "--seed", str(run.seed), "--skip-idle-rounds"]
     with run_simulation(dataset, executable, options) as (output_directory, _):
         measures = measure_outputs(dataset, output_directory)
     run.get_path(directory).write_text(json.dumps(measures), "utf-8")

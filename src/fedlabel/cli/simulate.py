@@ -45,6 +45,11 @@ _OPTIONS: OptionTable = {
         FiniteFloatRange(0, 0.6),
         "The most picks that test regions of the index, such as 0.4. With 0, none is fitted.",
     ),
+    "--skip-idle-rounds/--no-skip-idle-rounds": (
+        "skips_idle_rounds",
+        bool,
+        "Omit the rounds that can neither draw nor publish. Refits of the encoder then come later.",
+    ),
     "--allocation": (
         "allocation",
         click.Choice(get_args(Allocation)),
