@@ -203,6 +203,11 @@ class DefaultLearner:
         weights[tested.rows] = tested.filler_weights
         return weights
 
+    def compute_pick_groups(self, state: LearnerState, batch: UnitBatch) -> np.ndarray:
+        groups = self._selector.compute_pick_groups(state, batch)
+        groups[self._discovery.compute_chances(state, batch).rows] = 0
+        return groups
+
     def export_classifier(self, state: LearnerState) -> Classifier:
         embedding, components = read_section(state, Embedding), read_averaged_components(state)
         arrays = components.weights, components.biases, components.classes

@@ -77,12 +77,13 @@ class RecordBuilder:
         """That of the last entry whose plan `verify_step` has accepted."""
 
     async def build_record(
-        self, state: SiteState, proposal: Proposal, is_void: bool = False
+        self, state: SiteState, proposal: Proposal, is_void: bool, report_scan: Callable[[], None]
     ) -> EntryRecord:
         """Return the record of the next entry, or raise `RefusalError`.
 
         A step that is followed by an abort `is_void`. It gets no message, but is charged as if it
         had one. Otherwise the coordinator could drain the units of one site alone.
+        `report_scan` is called if the step may have to scan the pool.
         """
         is_answered = state.message is not None or state.public.pending_query is None
         is_abort = isinstance(proposal.entry.action, Abort)
@@ -97,6 +98,8 @@ class RecordBuilder:
         if not isinstance(action, Step):
             self.pool_reader.release_caches()
             return record
+        if not all(self.pool_reader.is_cached(prepared, q) for q in list_queries(action.query)):
+            report_scan()
         try:
             if not is_staged:
                 await self._run_blocking(lambda: verify_plan(state.public, public, proposal.entry))
@@ -127,11 +130,10 @@ class RecordBuilder:
         self._staged_digest = proposal.digest
         return prepared
 
-    async def stage_step(self, state: SiteState, query: StepQuery) -> None:
-        """Fill the caches of a verified step. Nothing is charged, stored or sent."""
-        for item in list_queries(query):
-            if isinstance(item, LabelQuery):
-                await self.label_reader.stage_sum(state, item)
+    async def stage_step(self, state: SiteState, query: StepQuery) -> list[Contribution]:
+        """Fill the caches of a verified step, and forecast its labels' charges. None is made."""
+        queries = [item for item in list_queries(query) if isinstance(item, LabelQuery)]
+        return [await self.label_reader.stage_sum(state, item) for item in queries]
 
     async def _prepare_record(
         self, state: SiteState, proposal: Proposal
