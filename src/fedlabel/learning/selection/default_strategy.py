@@ -27,7 +27,7 @@ OUTLIER_PURITY = 0.15
 _PRIOR_PICK_RATE = 10
 _PRIOR_LABEL_COUNT = 35
 _JUMP_GROWTH_RATE = 0.7
-_MAX_PURITY = 1.25
+MAX_PURITY = 1.25
 """It is a margin, because purities and thresholds are noisy."""
 _REFERENCE_PURITY = 0.06
 """A confirmed component of this purity gets as many picks as the search for an unknown class."""
@@ -138,7 +138,7 @@ class DefaultStrategy:
             anticipated, 1
         )
         min_purity = parameters.min_purity + _compute_initial_purity(model, class_limit)
-        purities = np.clip(_MAX_PURITY * measured + jumps, min_purity, _MAX_PURITY)
+        purities = np.clip(MAX_PURITY * measured + jumps, min_purity, MAX_PURITY)
 
         is_known = np.isin(components.classes, components.classes[is_confirmed])
         weights = np.where(

@@ -10,6 +10,7 @@ from fedlabel.learning.plugins import Factory, find_factory
 from fedlabel.learning.sections import join_columns
 from fedlabel.learning.selection.default_strategy import (
     FILLER_STDS,
+    MAX_PURITY,
     DefaultStrategy,
     limit_by_class,
     score_by_component,
@@ -89,7 +90,8 @@ class MarginStrategy(RandomStrategy):
 
     def allocate_picks(self, model: PublicModel, count: float, class_limit: float) -> np.ndarray:
         weights = 2.0 * model.components.is_confirmed + (model.components.label_counts > 1)
-        counts = limit_by_class(model, weights, np.ones(len(weights)), count, class_limit)
+        purities = np.full(len(weights), MAX_PURITY)
+        counts = limit_by_class(model, weights, purities, count, class_limit)
         return np.append(max(count - counts.sum(), 0), counts)
 
 
