@@ -155,7 +155,7 @@ fell while the affected frames were being labeled, and none at the refit. A trac
 |---|---|
 | Stuck frames behind a class have a logit of 15. Their labels have a gradient but no curvature, so the bias fell by 2 in every batch. | A label with a predicted probability below 3% counts little, whatever its class. The offset is at least −3; ordinary runs reach −1.9. |
 | The negatives' mean was one tight cluster. Without its part along the component, it was the component's own noise, which was then amplified. | Negatives above a logit of 4 fade out. The mean's norm is at most 0.4; ordinary runs reach 0.41. |
-| Gradient steps lowered the logit of the whole region. | A step is shortened once the steps add −8 along the positives' mean. |
+| Gradient steps lowered the logit of the whole region. | A step is shortened once the steps add −8 at the positives' mean, and the logit there is below 0. |
 | The expected wrong labels of such a cluster were subtracted from a candidate, which became confident with a negative mass. | A signal is at most what the mass allows. |
 
 The table gives the lowest AP of any class and version on the healthy frames, in percent. Each run has 3,600 labels, 4, 8 or 32
@@ -168,7 +168,12 @@ features, and one feature stuck at 6, 12, 25 or −25 deviations, or a fivefold 
 | That, and the [moving average](wrong-9-later-models-get-worse.md) over one epoch | 15 | 96 | 72 | 95 |
 | The gradient is projected back onto its limit | 30 others | 91 | 24 | 95 |
 | The step is shortened, at a limit of −4 | the same 30 | 95 | 55 | 99 |
-| **The step is shortened, at −8** | the same 30 | 98 | 85 | 99 |
+| The step is shortened, at −8 | the same 30 | 98 | 85 | 99 |
+| At −17 | the 20 of them with 4 or 8 features | 84 | 27 | 79 |
+| **At −8, but only below a logit of 0** | those 20 | 95 | 77 | 95 |
+
+**A wrong guess.** I took −8 to be far from ordinary runs. It cost the two `shuttle` tables 6.4 ± 1.3 and 6.8 ± 1.5 points in a replay of ten seeds: their
+classes overlap, and the gradient must take up to 17 from an overconfident component. With the second condition, the cost is 1.3 ± 0.9 and 0.
 
 **Failed attempts.** Ignoring implausible normal labels in the gradient too left an overconfident component uncorrected. Projection lets the
 part of the steps across the limit grow without bound. A component for the normal class would also end the false alarms and the wasted picks. It

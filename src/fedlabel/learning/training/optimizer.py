@@ -53,8 +53,9 @@ _MAX_GRADIENT_MASS = 0.1
 """Bounds the total weight of the labels in one gradient step, and so the norm of the step."""
 _MIN_BIAS_OFFSET = -3.0
 _MIN_GRADIENT_LOGIT = -8.0
-"""What the gradient steps add along the mean of a component's positives. One site can have any
-number of normal frames there, so without both limits their labels would erase the class for all."""
+_MIN_MEAN_LOGIT = 0.0
+"""What the gradient steps add at the mean of a component's positives, and its whole logit there.
+One site can have any number of normal frames there, whose labels would erase the class for all."""
 _SIGNAL_STDS = 4.5
 _MAX_LABEL_COUNT = 5000
 
@@ -233,13 +234,16 @@ def _add_gradient_step(old: RunningMeans, plan: StepPlan, total: np.ndarray) -> 
     return replace(step, values=(old.values + gains * step.values).astype(np.float32))
 
 
-def _limit_gradient_step(
-    old: Statistics, new: RunningMeans, parameters: Hyperparameters
-) -> RunningMeans:
-    """Shorten the step from `old.gradients` to `new` so that it respects `_MIN_GRADIENT_LOGIT`."""
-    axes = parameters.gradient_gain * normalize_rows(old.positives.values.T.astype(np.float64)).T
+def _limit_gradient_step(old: Statistics, new: RunningMeans, plan: StepPlan) -> RunningMeans:
+    """Shorten the step from `old.gradients` to `new` if it crosses both limits on the logit."""
+    means = normalize_rows(old.positives.values[:-1].T.astype(np.float64)).T
+    axes = plan.parameters.gradient_gain * np.pad(
+        means, ((0, 1), (0, 0)), constant_values=MASS_GAIN
+    )
     start, steps = old.gradients.values, new.values - old.gradients.values
-    margins = np.maximum(np.sum(axes * start[:-1], axis=0) - _MIN_GRADIENT_LOGIT, 0)
+    logits = np.sum(means * plan.components.weights, axis=0) + plan.components.biases
+    margins = np.sum(axes * start[:-1], axis=0) - _MIN_GRADIENT_LOGIT
+    margins = np.maximum(margins, np.maximum(logits - _MIN_MEAN_LOGIT, 0))
     excesses = np.maximum(-np.sum(axes * steps[:-1], axis=0) - margins, 0)
     steps *= 1 - excesses / (excesses + margins + 1e-9)
     return replace(new, values=start + steps)
@@ -280,5 +284,5 @@ def _update_statistics(old: Statistics, plan: StepPlan, opened: LabelSum) -> Sta
     prior = replace(old.prior, precisions=retentions * old.prior.precisions)
     gradients = _add_gradient_step(old.gradients, plan, opened.gradients)
     offsets = np.maximum(old.bias_offsets + steps, _MIN_BIAS_OFFSET)
-    gradients = _limit_gradient_step(old, gradients, parameters)
+    gradients = _limit_gradient_step(old, gradients, plan)
     return Statistics(positives, negatives, gradients, offsets, precisions, prior)
