@@ -2,8 +2,9 @@
 
 import sys
 from collections.abc import Callable
-from contextlib import AbstractContextManager
+from contextlib import AbstractContextManager, ExitStack
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 from typing import get_args
 
@@ -17,7 +18,7 @@ from fedlabel.cli.output import print_progress, print_result
 from fedlabel.core.federation import DEFAULT_PRIVACY, Allocation
 from fedlabel.learning.cadence import forecast_cadence
 from fedlabel.learning.settings import validate_settings
-from fedlabel.tools.simulation.baseline import Baselines
+from fedlabel.tools.simulation.baseline import Baselines, start_baselines
 from fedlabel.tools.simulation.cluster_engine import open_cluster_engine
 from fedlabel.tools.simulation.driver import Simulation
 from fedlabel.tools.simulation.engine import Engine, SimulationOptions
@@ -98,25 +99,33 @@ def run_simulation(
     print_progress(f"The sites' calendars allow {describe_cadence(cadence)}")
     print_progress(f"Starting {len(scenario.sites)} sites on the {options.engine} engine")
     transcript_path = output_directory / "transcript.jsonl"
-    with _ENGINES[options.engine](scenario, options, transcript_path) as engine:
-        with tqdm(total=simulation.round_count, unit="round", disable=None) as progress_bar:
-
-            def report_round(round_index: int) -> None:
-                labels = f"{simulation.label_count:,} labels"
-                progress_bar.set_postfix_str(labels, refresh=False)
-                progress_bar.update()
-                if not sys.stderr.isatty() and (round_index + 1) % _LOGGED_ROUND_INTERVAL == 0:
-                    print_progress(f"Round {round_index + 1}/{simulation.round_count}: {labels}")
-
-            simulation.run_rounds(engine, report_round)
-        result = simulation.save_result(engine, output_directory)
-    baselines = {}
-    if has_baseline and test_set and result.labels:
-        print_progress("Fitting the report's baselines, without privacy")
-        pool = Baselines(scenario_directory, scenario, test_set, options.seed)
-        baselines = pool.compute_curves(simulation.round_count)
+    with ExitStack() as stack:
+        get_baselines = None
+        if has_baseline and test_set:
+            create = partial(Baselines, scenario_directory, scenario, test_set, options.seed)
+            get_baselines = stack.enter_context(start_baselines(create, simulation.round_count))
+        with _ENGINES[options.engine](scenario, options, transcript_path) as engine:
+            _run_rounds(simulation, engine)
+            result = simulation.save_result(engine, output_directory)
+        baselines = {}
+        if get_baselines and result.labels:
+            print_progress("Fitting the report's baselines, without privacy")
+            baselines = get_baselines()
     print_progress("Writing the report")
     return write_report(result, test_set, baselines)
+
+
+def _run_rounds(simulation: Simulation, engine: Engine) -> None:
+    with tqdm(total=simulation.round_count, unit="round", disable=None) as progress_bar:
+
+        def report_round(round_index: int) -> None:
+            labels = f"{simulation.label_count:,} labels"
+            progress_bar.set_postfix_str(labels, refresh=False)
+            progress_bar.update()
+            if not sys.stderr.isatty() and (round_index + 1) % _LOGGED_ROUND_INTERVAL == 0:
+                print_progress(f"Round {round_index + 1}/{simulation.round_count}: {labels}")
+
+        simulation.run_rounds(engine, report_round)
 
 
 def print_summary(summary: Summary) -> None:

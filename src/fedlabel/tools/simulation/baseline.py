@@ -1,13 +1,20 @@
 """The report's baselines. They have no privacy, and use every label that the experts can give."""
 
 import functools
+import multiprocessing
 import operator
+import os
+import signal
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+from multiprocessing.connection import Connection
 from multiprocessing.pool import ThreadPool
 from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
 
+from fedlabel.errors import FedlabelError
 from fedlabel.learning.calendars import compute_working_days, get_daily_capacity
 from fedlabel.learning.model.classifier import Classifier, predict_probabilities
 from fedlabel.learning.model.embedding import Embedding
@@ -33,11 +40,13 @@ from fedlabel.tools.simulation.reference import (
 )
 from fedlabel.tools.simulation.scenario import LabeledSet, Scenario, ScenarioSite, Truth
 
+Curves = dict[str, list[CurvePoint]]
 BASELINE_TITLES = {
     "random": "Random sampling",
     "alone": "Largest site alone",
     "full": "Full supervision",
 }
+_NICENESS = 5
 _BATCH_COUNT = 18
 _EVALUATION_INTERVAL = 3
 _WHITENED_LINEAR = Candidate(0.1, is_whitened=True)
@@ -87,7 +96,7 @@ class Baselines:
         self._deviations = np.where(deviations > 0, deviations, 1)
         self._whitening = compute_whitening(self._standardize(sample))
 
-    def compute_curves(self, round_count: int) -> dict[str, list[CurvePoint]]:
+    def compute_curves(self, round_count: int) -> Curves:
         """Return a curve for each key of `BASELINE_TITLES` that gets any label."""
         sites, has_arrived = self._scenario.sites, self._rounds < round_count
         counts = {site: self._count_labels(site, round_count) for site in sites}
@@ -185,3 +194,46 @@ class Baselines:
         sample = self._features[pool_rows[:: len(pool_rows) // POOL_SAMPLE_COUNT + 1]]
         model = fit_site_model(_create_prior(self._scenario), self._features[rows], labels, sample)
         return functools.partial(predict_probabilities, model)
+
+
+def _send_curves(connection: Connection, create: Callable[[], Baselines], round_count: int) -> None:
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    os.nice(_NICENESS)
+    result: Curves | FedlabelError
+    try:
+        result = create().compute_curves(round_count)
+    except FedlabelError as error:
+        result = FedlabelError(str(error))
+    with suppress(BrokenPipeError):
+        connection.send(result)
+
+
+@contextmanager
+def start_baselines(
+    create: Callable[[], Baselines], round_count: int
+) -> Iterator[Callable[[], Curves]]:
+    """Yield a function that waits for the curves, which another process fits meanwhile.
+
+    A thread would compete with the simulated experts' threads for the interpreter lock.
+    """
+    context = multiprocessing.get_context("spawn")
+    reader, writer = context.Pipe(duplex=False)
+    process = context.Process(target=_send_curves, args=(writer, create, round_count))
+
+    def receive_curves() -> Curves:
+        try:
+            result: Curves | FedlabelError = reader.recv()
+        except EOFError:
+            raise FedlabelError("the baselines' process has failed; try --no-baseline") from None
+        if isinstance(result, FedlabelError):
+            raise result
+        return result
+
+    with reader:
+        with writer:
+            process.start()
+        try:
+            yield receive_curves
+        finally:
+            process.kill()
+            process.join()

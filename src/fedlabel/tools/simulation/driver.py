@@ -117,10 +117,11 @@ class Simulation:
         for version in range(1, last + 1):
             content = download_model(version, with_threshold=version == last)
             self._write_model(result.get_model_path(version), content)
-        for site, handle in zip(self.scenario.sites, engine.sites, strict=True):
-            path = output_directory / "site_models" / f"{site.name}.onnx".replace("/", "%2F")
-            if last:
-                self._write_model(path, handle.download_site_model())
+        if last:
+            contents = engine.map_sites(lambda index: engine.sites[index].download_site_model())
+            for site, content in zip(self.scenario.sites, contents, strict=True):
+                name = f"{site.name}.onnx".replace("/", "%2F")
+                self._write_model(output_directory / "site_models" / name, content)
         write_tables(result, self._truth.id_type)
         return result
 
