@@ -8,7 +8,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from fedlabel.core.federation import WEEKDAYS, Federation, Member, Shift
+from fedlabel.core.federation import WEEKDAYS, Federation, Member, Shift, TimingSettings
 from fedlabel.errors import InvalidInputError
 from fedlabel.learning import batching
 from fedlabel.learning.calendars import compute_working_days, validate_calendar
@@ -114,3 +114,34 @@ def test_plan_ignores_the_time_zone_database_of_the_host(tmp_path):
     finally:
         zoneinfo.reset_tzpath()
     assert end_time == MONDAY + 3600 * (16 - 5)
+
+
+def create_hourly_federation(**fields_of_last_site):
+    site = Member("a", "a", shifts=(Shift(7, 8, 3),), closed_weekdays=("sat", "sun"))
+    other = replace(site, name="b", masking_key="b", shifts=(Shift(7, 8, 9),))
+    members = site, other, replace(site, name="c", masking_key="c", **fields_of_last_site)
+    return Federation(("a", "b"), 4, members, timing=TimingSettings(admission_hours=4))
+
+
+def list_admission_hours(federation):
+    """Return those of the week from Thursday on, in hours since its start."""
+    start = period = federation.timing.get_admission_period(MONDAY + 3 * 86_400)
+    hours = []
+    while period < start + 7 * 6:
+        period = federation.find_next_admission_period(period)
+        hours.append(4 * (period - start))
+    return hours
+
+
+def test_admission_hours_apply_only_on_common_working_days():
+    expected = [*range(4, 49, 4), *range(100, 169, 4)]
+    assert list_admission_hours(create_hourly_federation()) == expected
+    assert list_admission_hours(create_hourly_federation(closed_weekdays=("sun",))) == [168]
+
+
+@pytest.mark.parametrize(
+    "fields", [{"shifts": ()}, {"shifts": (Shift(8, 8, 3),)}, {"time_zone": "Europe/Berlin"}]
+)
+def test_admission_hours_are_refused_without_common_shifts(fields):
+    with pytest.raises(InvalidInputError, match="admission_hours requires"):
+        create_hourly_federation(**fields)

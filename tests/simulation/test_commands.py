@@ -106,6 +106,23 @@ def test_outage_delays_all_rounds_and_the_import_of_its_site(foreign_scenario, e
     assert labels.loc[IMPORTED_IDS, "first_model_version"].tolist() == [2] * 3
 
 
+@pytest.mark.parametrize("fields", [{}, {"admission_hours": 2}])
+def test_morning_upload_is_picked_that_day_only_with_admission_hours(foreign_scenario, fields):
+    path, output = foreign_scenario / "scenario.json", foreign_scenario / "output"
+    document = json.loads(path.read_text()) | {"start_time": "2027-03-01T08:00:00Z"} | fields
+    frames = pd.read_csv(foreign_scenario / "3.csv")
+    frames[:1500].to_csv(foreign_scenario / "3.csv", index=False)
+    frames[1500:].to_csv(foreign_scenario / "morning.csv", index=False)
+    document["arrival_schedule"].append({"round_index": 1, "site": 3, "path": "morning.csv"})
+    path.write_text(json.dumps(document))
+    run_json_command("simulate", foreign_scenario, "--output", output, "--engine", "in-process")
+
+    assignments = pd.read_parquet(output / "assignments.parquet")
+    rounds = assignments["round_index"][assignments["frame_id"].isin(frames["frame_id"][1500:])]
+    assert len(rounds) > 0 if fields else len(rounds) == 0
+    assert all(rounds >= 4)
+
+
 @pytest.mark.parametrize(
     ("option", "value", "message"),
     [("--strategy", "best", "'best'"), ("--epsilon", "nan", "epsilon must be between")],

@@ -107,6 +107,11 @@ def _print_summary(
         f"Rounds:       {schedule}, {settings.daily_label_budget} labels a day",
         f"Privacy:      epsilon {privacy.epsilon:g}, delta {privacy.delta:g}, "
         f"colluding sites at most {len(settings.members) - settings.honest_site_count}",
+        *(
+            [f"Admission:    every {hours} hours, which needs equal upload hours at all sites"]
+            if (hours := timing.admission_hours)
+            else []
+        ),
         f"Reply holds:  {_describe_holds(timing)}",
         f"Cadence:      {describe_cadence(cadence)}",
         *(f"Advice:       {line}" for line in advice),

@@ -4,7 +4,7 @@ import datetime
 import functools
 import math
 import re
-from typing import Literal, get_args
+from typing import Literal, TypeAlias, get_args
 
 import msgspec
 from msgspec.structs import replace
@@ -20,6 +20,7 @@ MAX_FEATURE_COUNT = 4096
 MAX_CLASS_COUNT = 64
 FIXED_SETTINGS = ("feature_count", "learner", "allocation", "privacy")
 
+AdmissionHours: TypeAlias = Literal[1, 2, 3, 4, 6, 8, 12] | msgspec.UnsetType
 Allocation = Literal["global", "site-quota"]
 Weekday = Literal["mon", "tue", "wed", "thu", "fri", "sat", "sun"]
 WEEKDAYS: tuple[Weekday, ...] = get_args(Weekday)
@@ -129,6 +130,10 @@ class TimingSettings(_Settings, frozen=True):
     """Rounds run on request, with no padded slots and no timing protection. For trials only."""
     admission_days: int = 1
     """Uploads enter the pool together, at intervals of at least this many UTC days."""
+    # Off by default: calendars do not say when sites upload, and a cohort of a few hours rules out
+    # a site that uploads nightly. Set it if all upload as they capture. See journal/admission.md.
+    admission_hours: AdmissionHours = msgspec.UNSET
+    """On common working days, uploads also enter at each multiple of this many UTC hours."""
     scoring_deadline_seconds: float = 60.0
     pool_reply_seconds: float = 0.5
     """A step that reads the pool is answered after this time, doubled as often as needed."""
@@ -139,7 +144,7 @@ class TimingSettings(_Settings, frozen=True):
 
     def __post_init__(self) -> None:
         _check_range("round_seconds", self.round_seconds, 1, SECONDS_PER_DAY)
-        _check_range("admission_days", self.admission_days, 1, 28)
+        _check_range("admission_days", self.admission_days, 1, 1 if self.admission_hours else 28)
         _check_range("scoring_deadline_seconds", self.scoring_deadline_seconds, 0.01, 86_400)
         _check_range("pool_reply_seconds", self.pool_reply_seconds, 0, 600)
         _check_range("step_reply_seconds", self.step_reply_seconds, 0, 600)
@@ -164,8 +169,12 @@ class TimingSettings(_Settings, frozen=True):
         remaining_seconds = -int(time) % self.round_seconds
         return int(time) + remaining_seconds * (remaining_seconds <= self.max_lead_seconds)
 
+    @property
+    def admission_seconds(self) -> int:
+        return 3600 * (self.admission_hours or 24) * self.admission_days
+
     def get_admission_period(self, time: float) -> int:
-        return int(time // (self.admission_days * SECONDS_PER_DAY))
+        return int(time // self.admission_seconds)
 
 
 class ExtractorSettings(_Settings, frozen=True):
@@ -257,6 +266,11 @@ class Federation(_Settings, frozen=True, dict=True):
             raise InvalidInputError(f"evicted_sites {self.evicted_sites} must not be members")
         if not set(self.former_class_names.values()) <= set(self.classes):
             raise InvalidInputError("former_class_names must map to names in classes")
+        if self.timing.admission_hours and not self._has_common_hours():
+            raise InvalidInputError(
+                "admission_hours requires that all sites with experts declare shifts "
+                "with the same hours and time_zone"
+            )
         _check_unique("site names", list(self.site_names))
         _check_unique("masking keys", [member.masking_key for member in self.members])
 
@@ -282,13 +296,26 @@ class Federation(_Settings, frozen=True, dict=True):
         Each cohort must hold the same share of every site's week, or a defect's count in it would
         show the holder's calendar. So a week in which closed days differ is admitted whole.
         """
-        while self.timing.admission_days == 1 and (period + 1) % 7:
-            dates = [EPOCH_DATE + datetime.timedelta(period // 7 * 7 + day) for day in range(7)]
-            weeks = {tuple(map(member.is_closed, dates)) for member in self.staffed_members}
-            if len(weeks) <= 1 and not any(week[period % 7] for week in weeks):
-                break
-            period += 1
-        return period + 1
+        day_length = max(SECONDS_PER_DAY // self.timing.admission_seconds, 1)
+        day = period // day_length
+        if self.timing.admission_days > 1 or self._is_common_working_day(day):
+            return period + 1
+        while (day + 1) % 7 and not self._is_common_working_day(day + 1):
+            day += 1
+        return (day + 1) * day_length + bool((day + 1) % 7)
+
+    def _is_common_working_day(self, day: int) -> bool:
+        """Return whether all sites work on `day`, and close on the same days of its week."""
+        dates = [EPOCH_DATE + datetime.timedelta(day // 7 * 7 + index) for index in range(7)]
+        weeks = {tuple(map(member.is_closed, dates)) for member in self.staffed_members}
+        return len(weeks) <= 1 and not any(week[day % 7] for week in weeks)
+
+    def _has_common_hours(self) -> bool:
+        schedules = {
+            frozenset((site.time_zone, replace(shift, expert_count=0)) for shift in site.shifts)
+            for site in self.staffed_members
+        }
+        return len(schedules) <= 1 and all(schedules)
 
     def can_replace(self, previous: "Federation | None") -> bool:
         """Return whether the fixed settings are kept. Classes may be renamed or appended."""

@@ -1,5 +1,6 @@
 """The cadence that a federation's calendars give, if every site works as it has declared."""
 
+import math
 from collections.abc import Iterator
 
 import msgspec
@@ -92,5 +93,5 @@ def forecast_cadence(federation: Federation, start_time: int) -> Cadence:
         budget_share=frame_count / (day_count * federation.daily_label_budget),
         pick_share=pick_count / (day_count * federation.daily_label_budget),
         limiting_site=limiting_site,
-        longest_admission_days=period_count * timing.admission_days,
+        longest_admission_days=math.ceil(period_count * timing.admission_seconds / SECONDS_PER_DAY),
     )

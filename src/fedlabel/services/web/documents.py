@@ -5,7 +5,7 @@ from datetime import UTC, date, datetime, timedelta
 
 import msgspec
 
-from fedlabel.core.federation import SECONDS_PER_DAY, Federation
+from fedlabel.core.federation import Federation
 from fedlabel.core.lineage import Lineage
 from fedlabel.core.state import PublicState
 
@@ -41,7 +41,7 @@ def describe_schedule(
         return Schedule(is_paused, None, None)
     round_time = None if is_paused else (now // timing.round_seconds + 1) * timing.round_seconds
     period = state.find_next_admission(federation.select_active(), timing.get_admission_period(now))
-    admission_time = period * timing.admission_days * SECONDS_PER_DAY
+    admission_time = period * timing.admission_seconds
     is_first_round = not len(state.cohorts.ages)  # It admits every upload.
     times = round_time, round_time if is_first_round else admission_time
     return Schedule(is_paused, *map(convert_time, times))

@@ -47,7 +47,10 @@ class SimulationOptions:
             "allocation": self.allocation,
             "privacy": self.privacy,
             "timing": TimingSettings(
-                scenario.round_seconds, manual_rounds=True, pool_reply_seconds=_POOL_REPLY_SECONDS
+                scenario.round_seconds,
+                admission_hours=scenario.admission_hours,
+                manual_rounds=True,
+                pool_reply_seconds=_POOL_REPLY_SECONDS,
             ),
         }
 

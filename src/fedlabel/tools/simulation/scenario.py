@@ -13,7 +13,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from msgspec.structs import astuple, replace
 
-from fedlabel.core.federation import Member, Shift, Weekday
+from fedlabel.core.federation import AdmissionHours, Member, Shift, Weekday
 from fedlabel.errors import InvalidInputError
 from fedlabel.storage.tables.feature_order import FeatureOrder, list_unnumbered_names
 from fedlabel.storage.tables.frames import read_frame_batches
@@ -117,6 +117,7 @@ class Scenario(msgspec.Struct, frozen=True, kw_only=True):
     """That an expert labels in a round of their shift. Below 1, they catch up in bursts."""
     forgotten_frame_rate: _Probability = 0.0
     """That an expert leaves a frame open for the rest of a day, and answers it on their return."""
+    admission_hours: AdmissionHours = msgspec.UNSET
     sites: tuple[ScenarioSite, ...]
     arrival_schedule: tuple[Arrival, ...]
     label_imports: tuple[Arrival, ...] = ()
