@@ -44,8 +44,7 @@ def test_picks_are_exact_with_arrivals_an_encoder_change_and_a_killed_worker(tmp
     )
     assert len(rounds) == 26
     assert {item["kind"] for item in rounds} == {"encoder_fit", "encoder_change", "training"}
-    # The warm-up round's slots count against the day's allowance, which lasts about 25 rounds.
-    assert all(item["pick_count"] for item in rounds[:20])
+    assert all(item["pick_count"] for item in rounds)
     for item in rounds:
         check_time_table(item)
 

@@ -254,6 +254,16 @@ def test_a_label_whose_budget_was_taken_away_is_reported(reduced_budget_run):
     assert list_reduced_ids(*reduced_budget_run)
 
 
+def test_a_cancellation_exempts_no_label(reduced_budget_run):
+    """A cancellation lets a site refuse answers, and never lets it reduce a label's budget."""
+    evidence, history = reduced_budget_run
+    expected = list_reduced_ids(evidence, history)
+    assert {
+        key for key, item in evidence.sites[SITE].assignments.items() if item.first_model_version
+    } <= expected
+    assert list_reduced_ids(evidence, [*history, RefusalPeriod(0, LATER, SITE)]) == expected
+
+
 def test_a_label_that_the_site_calls_untrainable_is_still_due(correct_run):
     evidence, history = copy.deepcopy(correct_run)
     site = evidence.sites[SITE]

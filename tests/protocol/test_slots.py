@@ -159,6 +159,35 @@ def test_expert_catches_up_after_a_slow_frame_within_the_slack(slow_seconds, del
     assert turns.finished_at == MIDNIGHT + 4 * 60 + 600 + delay_seconds
 
 
+@pytest.mark.parametrize("is_late", [False, True])
+async def test_only_blanks_that_are_unfinished_at_midnight_lower_the_next_days_draws(is_late):
+    calendar = ON_CALL | {"shifts": (Shift(0, 24, 20),)}
+    members = tuple(create_member(name, **calendar) for name in "abc")
+    alliance = create_alliance(members, 3000, is_scheduled=True, daily_label_budget=660)
+    await alliance.set_time(MIDNIGHT - 1800)
+    assert (await alliance.run_next_round()).releases_picks
+    slot_count = await count_slots(alliance.sites["a"])
+    if is_late:
+        await alliance.run_next_round()
+    await alliance.finish_queues()
+    assert (await alliance.run_next_round()).releases_picks
+    site = alliance.driver.log.state.batch.sites["a"]
+    assert site.claim_allowance - site.draw_allowance == is_late * slot_count
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="LOSS-42: the noise's margin exceeds the candidates"
+)
+async def test_site_with_few_candidates_keeps_them_or_labels_them():
+    alliance = create_alliance(frame_count=0, is_scheduled=True)
+    for seed, (site, count) in enumerate(
+        zip(alliance.sites.values(), (12, 3000, 3000), strict=True)
+    ):
+        upload_frames(site, count, seed)
+    await alliance.run_next_round()
+    assert 0 not in alliance.sites["a"].participant.log.state.ledger.reduced_weights.weights
+
+
 async def test_open_frame_delays_nothing_and_its_answer_enters_the_next_version():
     alliance, site, _ = await open_batch()
     forgotten = await site.queue.claim("absent", MIDNIGHT)

@@ -52,3 +52,16 @@ def test_days_after_a_correction_start_from_their_own_count():
         counts.append(counter.count)
         counter = counter.add_count(10)
     assert counts == [6, 0, 1, 0]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="WRONG-105: a jump of all clocks looks like a pause"
+)
+async def test_true_day_keeps_its_budget_if_all_clocks_jump_ahead():
+    alliance, label_count = create_alliance(is_scheduled=True, daily_label_budget=200), 0
+    for offset_seconds in 0, 0, 86_400, 86_400:
+        for site in alliance.sites.values():
+            site.clock_offset_seconds = offset_seconds
+        await alliance.run_next_round()
+        label_count += sum(map(len, (await alliance.finish_queues()).values()))
+    assert label_count <= 200

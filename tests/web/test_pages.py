@@ -156,7 +156,7 @@ def test_labeling_continues_without_coordinators(page, cluster):
     open_labeling_page(page, cluster)
     wait_for_frame(page)
     page.keyboard.press("1")
-    expect(page.locator("#empty-forecast")).to_contain_text("cut off from the alliance")
+    expect(page.locator("#empty-forecast")).to_contain_text("a connection between this site")
     assert read_labels(cluster, "partition") == {"partition": "normal"}
 
 

@@ -4,6 +4,7 @@ import msgspec
 from msgspec.structs import replace
 
 from fedlabel.core.day_counter import DayCounter
+from fedlabel.core.federation import SECONDS_PER_DAY
 from fedlabel.core.mechanisms.draw import DrawQuery, Padding, SiteSlots
 
 _RETAINED_DAY_COUNT = 400
@@ -110,6 +111,13 @@ class Budget(msgspec.Struct, frozen=True):
         drawn = self.drawn.move_to_day(day, is_jump, _RETAINED_DAY_COUNT)
         drawn = drawn.add_count(sum(site.drawn_count for site in sites.values()))
         return Budget(self.period_index + 1, drawn, sites)
+
+    def record_finished_slots(self, time: int) -> "Budget":
+        """Slots that were finished when the day began are no backlog, so draws need not spare it."""
+        if time > self.day * SECONDS_PER_DAY:
+            return self
+        sites = {name: replace(site, backlog_count=0) for name, site in self.sites.items()}
+        return replace(self, sites=sites)
 
     def add_draw(self, query: DrawQuery) -> "Budget":
         sites, added_count = dict(self.sites), 0

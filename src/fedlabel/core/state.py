@@ -194,7 +194,8 @@ def _apply_total(state: PublicState, query: StepQuery, total: np.ndarray) -> Pub
     elif isinstance(query, BarrierQuery) and total.item():
         state = replace(state, batch=replace(state.batch, failed_test_time=query.test_time))
     elif isinstance(query, BarrierQuery):
-        state = replace(state, batch=replace(state.batch, is_closed=True))
+        budget = state.budget.record_finished_slots(query.test_time)
+        state = replace(state, batch=replace(state.batch, is_closed=True), budget=budget)
     elif isinstance(query, DrawQuery):
         current = replace(current, draw=query)
         state = replace(state, budget=state.budget.add_draw(query))

@@ -54,6 +54,7 @@ def forecast_batches(
         time = batching.forecast_end_time(federation, batch)
         if time // SECONDS_PER_DAY != day:
             budget = budget.start_period(time // SECONDS_PER_DAY, batch.sites)
+            budget = budget.record_finished_slots(time)
         yield batch, time
 
 

@@ -28,7 +28,7 @@ class BatchStatus(msgspec.Struct, frozen=True):
     budget_day: date
     assigned_estimate: int
     assigned_range: tuple[int, int]
-    """Certain bounds on the day's assignments."""
+    """Certain bounds on the day's assignments, and on its claims, also of earlier days' slots."""
     is_budget_spent: bool
     clock_jump_seconds: int | None
     """Set if the time went back, or ahead by over two days, between the last two rounds."""
@@ -70,7 +70,7 @@ def describe_batch(state: PublicState) -> BatchStatus | None:
         has_blanks=batch.padding == "blanks",
         budget_day=datetime.fromtimestamp(budget.day * SECONDS_PER_DAY, UTC).date(),
         assigned_estimate=min(round(budget.frame_estimate), budget.drawn.count),
-        assigned_range=(0, budget.drawn.count),
+        assigned_range=(0, max(budget.drawn.count, budget.compute_claim_bound({}))),
         is_budget_spent=plan is None,
         clock_jump_seconds=None if is_usual else jump_seconds,
     )

@@ -107,7 +107,9 @@ def _describe_scheduled_rounds(state: PublicState, schedule: Schedule) -> Outloo
     assert schedule.next_round_at and schedule.next_admission_at
     batch, federation = state.batch, state.get_federation()
     # A round that is running may still close the batch and draw the next one.
-    next_time = int(schedule.next_round_at.timestamp())
+    period = federation.timing.round_seconds
+    # `schedule` may predate the last round.
+    next_time = max(int(schedule.next_round_at.timestamp()), (state.time // period + 1) * period)
     round_time = state.round.time if state.round else next_time
     admission_time = max(round_time, int(schedule.next_admission_at.timestamp()))
     is_idle = not (state.round or batch.sites or state.leaving_sites) and state.lineage.round_ranges

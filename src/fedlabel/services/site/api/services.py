@@ -96,7 +96,7 @@ class SiteServices:
             return Outlook(f"No new frames come {condition}", f"No new model comes {condition}")
         stalls = self.uplink.get_stalled_sites()
         if not self.is_connected():
-            stalls = {"this site, which is cut off from the alliance": "unreachable"}
+            stalls = {"a connection between this site and the coordinators": "unreachable"}
         state, schedule = self.participant.log.state.public, self.get_schedule()
         return await describe_outlook(state, self.get_federation(), schedule, stalls, self.clock())
 

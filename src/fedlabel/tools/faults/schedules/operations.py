@@ -102,8 +102,8 @@ class Operator:
             self._nodes.return_times[site_name] = midnight + SECONDS_PER_DAY
 
     def _toggle_clock_error(self) -> None:
-        """Set all clocks back by three days, or else correct them."""
-        self._clock_offset_seconds = 0 if self._clock_offset_seconds else -3 * SECONDS_PER_DAY
+        error_seconds = self._variant.clock_error_seconds
+        self._clock_offset_seconds = 0 if self._clock_offset_seconds else error_seconds
         for site in self._alliance.sites.values():
             site.clock_offset_seconds = self._clock_offset_seconds
 

@@ -26,6 +26,8 @@ class Variant(NamedTuple):
     is_on_call: bool = False
     operations: tuple[OperationName, ...] = ()
     """One of them, drawn by the seed, runs at a random point of each round."""
+    clock_error_seconds: int = -3 * SECONDS_PER_DAY
+    """What a "skew" adds to all clocks, until the next one."""
 
     def _list_shifts(self, name: str) -> tuple[Shift, ...]:
         if self.is_on_call:
@@ -68,6 +70,9 @@ VARIANTS = {
     "imports": Variant(operations=("import", "import", "cancel")),
     "backlogs": Variant(8, SECONDS_PER_DAY // 3, operations=("absence",)),
     "clocks": Variant(8, SECONDS_PER_DAY // 4, operations=("skew",)),
+    "late-clocks": Variant(
+        8, SECONDS_PER_DAY // 4, operations=("skew",), clock_error_seconds=-SECONDS_PER_DAY
+    ),
     "blanks": Variant(
         round_count=8,
         round_seconds=SECONDS_PER_DAY // 4,
