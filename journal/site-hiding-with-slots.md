@@ -30,7 +30,7 @@ That would have happened at any larger size.
 | Option | Result |
 |---|---|
 | A second listing for fillers, at a rate for each site or stage | Not built. It adds pool reads to the draw, whose hold is short. |
-| **The largest band lists enough for the smallest declared site** | 54,000 more units at 10:1, and none at equal volumes. In the seeds without a surplus of picks, ρ after 5 days fell from between 0.3 and 7.9 to below 0.02. |
+| **The largest band lists enough for the smallest declared site** | 54,000 more units at 10:1, and none at equal volumes. In three of four seeds, ρ after 5 days fell from between 0.3 and 7.9 to below 0.02. The fourth met cause 3. |
 
 The listing is capped at three times the usual one, which suffices for a site with 0.5% of the volume. A site that is far smaller than it has declared still runs out.
 
@@ -56,7 +56,7 @@ the jump either. It ranged from −8 to 44 in the batches that exceeded the limi
 holds the class, so both keep the same ones. That takes 15% of a pick's noise budget, and one slot of the margin. The learner is unchanged, and a class that several sites share is not cut.
 
 What remains: if the group is only partly pure, a large site also holds more of its other units, and so keeps about 3 fewer labels of the class.
-With a limit of 1.6 times the class limit, the audit showed that as ρ = 6 and 0.9 in two of six seeds. It ignores that the limit's own noise of 5 units hides such a
+With a limit of 1.6 times the class limit, the audit showed that as ρ = 6 and 0.9 in two of seven seeds. It ignores that the limit's own noise of 5 units hides such a
 difference, so by argument the true ρ of such a batch is about 3²/(2 × 5²) = 0.2. Ranking a group by score did not help, since the other units score as high.
 The limit is now twice the class limit, which is all that the smallest site's slots hold, so it binds less often. The floor of slots for twice the limit therefore stays.
 

@@ -113,7 +113,7 @@ class Budget(msgspec.Struct, frozen=True):
         return Budget(self.period_index + 1, drawn, sites)
 
     def record_finished_slots(self, time: int) -> "Budget":
-        """Slots that were finished when the day began are no backlog, so draws need not spare it."""
+        """Slots that were finished when the day began are no backlog of that day."""
         if time > self.day * SECONDS_PER_DAY:
             return self
         sites = {name: replace(site, backlog_count=0) for name, site in self.sites.items()}
