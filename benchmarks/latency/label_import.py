@@ -15,8 +15,9 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet
 
-from benchmarks.latency.common import FEATURE_COUNT, open_cluster, print_latency
-from benchmarks.latency.label_probes import SITE_NAME, run_experts
+from benchmarks.latency.common import FEATURE_COUNT, open_cluster
+from benchmarks.latency.label_probes import SITE_NAME, run_experts, run_probes
+from benchmarks.latency.label_save import PhaseResult, print_phase
 from benchmarks.support.queues import queue_frames
 from fedlabel import Client
 from fedlabel.core.federation import TimingSettings
@@ -49,8 +50,9 @@ def measure_imports(cluster: LocalCluster, kinds: list[str], queued_count: int) 
     client = Client(site.urls[:1], site.operator_token, cluster.ca_file)
     files = [create_file(client, kind, seed) for seed, kind in enumerate(kinds)]
     queue_frames(cluster, SITE_NAME, [uuid.uuid4().hex for _ in range(queued_count)])
-    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as processes:
+    with ProcessPoolExecutor(2, multiprocessing.get_context("spawn")) as processes:
         experts, periods = processes.submit(run_experts, cluster.directory, stop_file), []
+        probes = processes.submit(run_probes, cluster.directory, stop_file)
         try:
             for content in [None, None, *files]:  # The first period is the warm-up.
                 time.sleep(PAUSE_SECONDS)
@@ -68,13 +70,16 @@ def measure_imports(cluster: LocalCluster, kinds: list[str], queued_count: int) 
     labeled_count = client.get_status()["labeling"]["labeled_count"]
     assert labeled_count == len(labels) + len(files) * ROW_COUNT
     for kind, (start, end) in zip(["idle", *kinds], periods[1:], strict=True):
-        saves = [seconds for time, seconds in samples["label_save"] if start < time < end]
-        print_latency(kind, saves, duration_s=round(end - start, 2))
+        print_phase(
+            kind,
+            PhaseResult(start, end, {"duration_s": round(end - start, 2)}),
+            samples | probes.result(),
+        )
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--experts", type=int, default=60)
+    parser.add_argument("--experts", type=int, default=15)
     parser.add_argument("--files", nargs="+", choices=["new", "pool"], default=["new", "pool"] * 2)
     parser.add_argument("--queued", type=int, default=5000, help="They must outlast the imports.")
     options = parser.parse_args()
