@@ -33,3 +33,8 @@ a heartbeat, any server rewrites the lock, which fences a paused importer, and r
   class. Publication now names the class that was trained on.
 - A staged replacement, or its rollback, moves an unpublished label past the cutoff revision, which
   would have dropped it from that round. The cutoff therefore admits such records at any revision.
+
+## Later
+
+[Events](label-events.md) replaced the tagged records. An import now stages pages that no reader can reach, and one transaction appends
+its rows. The lock and its heartbeat remain, to delete the pages of a failed import. Both traps are gone.

@@ -1,6 +1,6 @@
 # LEAK-33: a restore loses the frame registry's records that follow the backup
 
-**Status:** open. It was found after the source freeze, and no fix was attempted.
+**Status:** the erasure is fixed, and the second budget is open.
 
 **Found by** an independent tester of operations, at ddd8889.
 
@@ -8,4 +8,8 @@
 
 **Cause (by reading):** The registry's parts and links exist only in the store. A restore rebuilds none from the workers.
 
-**Untested idea:** Add a part for the workers' hash-only units, and a link for each recovered row whose unit differs from its group's hash.
+**Fix:** A restore adds a link for each recovered row whose unit differs from its group's hash.
+
+**Rejected:** Indexing each lost unit of the ledger replica as its own id. The ledger does not say which units are groups. A group that is imported again would then count as a single frame, and erasing any group with a copy of its shutter frame would erase it too. A copy of the events and the registry on the workers removes the cause.
+
+**Test:** tests/backup/test_restored_links.py, with the open case as an expected failure.

@@ -1,11 +1,11 @@
 # WRONG-96: a restore lists labels in a version that was trained without them
 
-**Status:** open. It was found after the source freeze, and no fix was attempted.
-
 **Found by** an independent tester of operations, in one run at ddd8889.
 
 **Symptom:** 200 labels are imported between two backups. The older backup is restored, and versions 2 to 4 are published. The newer one is then restored into an empty store with `--workers-intact`. All 200 labels have `first_model_version` 2 instead of 5. A restore into the non-empty store gives 5.
 
 **Cause (by reading):** `publish_saved_labels` assumes that a backup's unpublished labels entered the next version, even if the ledger replica has no account for them. If that version is no longer retained, `_recover_labels` would also drop their accounts; that case was not run.
 
-**Test:** `test_restored_label_is_in_no_version_that_was_trained_without_it` in tests/backup/test_restored_ledger.py reproduces it in process (version 2 instead of 3). It is a strict xfail, and its control passes.
+**Fix:** If the recovered ledger lacks no label step, a label without an account in it enters the next version. Once the guessed version has left the ledger, that is known only for imports, so a pick keeps the guess.
+
+**Test:** `test_restored_label_is_in_no_version_that_was_trained_without_it` in tests/backup/test_restored_ledger.py.

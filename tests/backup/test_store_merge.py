@@ -13,10 +13,12 @@ from fedlabel.errors import UnavailableError
 from fedlabel.operations.backup.store import restore_store
 from fedlabel.services.protocol.models import Approval, ModelRegistry
 from fedlabel.services.site.evaluation.held_out import HeldOutSet, read_held_out, write_held_out
+from fedlabel.services.site.labels import imports
 from fedlabel.services.site.labels.assignments import iterate_assignments, list_recent_labels
 from fedlabel.services.site.labels.corrections import Correction, correct_label
 from fedlabel.services.site.labels.guards import GENERATION_KEY
 from fedlabel.services.site.labels.pages import PAGE_SUFFIX
+from fedlabel.services.site.queue.labeling import LabelingQueue
 from fedlabel.services.site.state import open_site_log
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.store import interface
@@ -66,6 +68,29 @@ async def test_restore_that_is_killed_at_any_write_and_repeated_gives_the_same_s
     expected = await read_restored_content(store)
     assert write_count > 6
     assert [index for index, content in enumerate(contents) if content != expected] == []
+
+
+@pytest.mark.parametrize("order", [(0, 1), (1, 0)])
+async def test_backup_during_an_import_merges_with_one_after_its_commit(order, monkeypatch):
+    queue, backups = LabelingQueue(source := MemoryStore()), []
+    commit_import = queue.importer._commit_import
+
+    async def back_up_and_commit(*arguments):
+        backups.append([item async for item in iterate_items(source, "")])
+        return await commit_import(*arguments)
+
+    monkeypatch.setattr(queue.importer, "_commit_import", back_up_and_commit)
+    monkeypatch.setattr(imports, "LOCK_TIMEOUT_SECONDS", 0)
+    monkeypatch.setattr(interface, "_MAX_PART_SIZE", 1)
+    await queue.import_labels([(Frame(7, "imported", np.ones(4, np.float32)), 1)])
+    backups.append([item async for item in iterate_items(source, "")])
+    for write_count in range(16):
+        store = FailingStore(backups[order[0]])
+        for store.write_count in write_count, FailingStore.write_count:
+            with contextlib.suppress(UnavailableError):
+                await restore_store(store, backups[order[1]], pool_sequence=1)
+        await LabelingQueue(store).importer.wait_until_idle()
+        assert [item.label for item in await list_recent_labels(store, 10)] == [1]
 
 
 async def write_test_file(store, row_count, **options):

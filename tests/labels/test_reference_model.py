@@ -12,7 +12,6 @@ import pytest
 
 from benchmarks.support.queues import queue_assignments
 from fedlabel.errors import ConflictError, UnavailableError
-from fedlabel.operations.backup.bulk_writes import delete_prefix
 from fedlabel.operations.backup.store import restore_store
 from fedlabel.services.site.labels import imports, log
 from fedlabel.services.site.labels.assignments import iterate_assignments
@@ -23,7 +22,7 @@ from fedlabel.services.site.queue.labeling import LabelingQueue
 from fedlabel.services.site.queue.picks import cancel_unanswered_picks
 from fedlabel.services.web.fencing import FencedStore
 from fedlabel.storage.pool.interface import Frame
-from fedlabel.storage.store.interface import iterate_items
+from fedlabel.storage.store.interface import Item, iterate_items
 from tests.support.labels import publish_version
 from tests.support.store import FailingStore
 
@@ -93,7 +92,8 @@ class Site:
     """Each operation runs on one of two servers, and updates the model."""
 
     def __init__(self, seed):
-        self.random, self.store = random.Random(seed), FailingStore()
+        # An empty store then has lower revisions than every backup.
+        self.random, self.store = random.Random(seed), FailingStore([Item("old", b"", 10**6)])
         self.model, self.backups, self.cutoff_time = {}, [], 0
         self.time, self.units, self.imported_units = 0, itertools.count(1), []
         self.start_servers()
@@ -214,8 +214,7 @@ class Site:
     async def restore_backup(self, *_):
         if self.backups:
             if self.random.random() < 0.5:
-                await delete_prefix(self.store, "")
-                self.model = {}
+                self.store, self.model = FailingStore(), {}
             items, model = self.random.choice(self.backups)
             with self.fail_sometimes():
                 await restore_store(self.store, items, pool_sequence=1)

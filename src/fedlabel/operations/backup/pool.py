@@ -17,10 +17,11 @@ from fedlabel.services.worker.client.links import WorkerLinks
 from fedlabel.services.worker.client.reads import ShardReader
 from fedlabel.services.worker.client.upload_index import IndexCache
 from fedlabel.services.worker.client.writes import SegmentWriter
+from fedlabel.services.worker.frame_registry import add_group_links
 from fedlabel.services.worker.manifest import EPOCH_WINDOW, Manifest, ManifestStore, place_shards
 from fedlabel.services.worker.storage import SegmentStorage, parse_file_name
 from fedlabel.storage.pool.hash_segment import NO_HASHES, build_hash_segment
-from fedlabel.storage.pool.hashing import Domain, get_shards, hash_text, hash_vectors
+from fedlabel.storage.pool.hashing import Domain, get_shards, hash_text, hash_units, hash_vectors
 from fedlabel.storage.pool.lookup import Probe
 from fedlabel.storage.pool.segment import ExpiredUnits, Segment
 from fedlabel.storage.store.interface import Store
@@ -76,6 +77,7 @@ class PoolRebuilder:
 
     def __init__(self, store: Store, links: WorkerLinks, hints: SegmentStorage) -> None:
         self.manifests = ManifestStore(store, links.get_worker_hosts)
+        self._store = store
         self._links = links
         self._reader = ShardReader(links, self.manifests)
         self._writer = SegmentWriter(links, hints)
@@ -156,6 +158,10 @@ class PoolRebuilder:
                     expired.units, np.minimum(expired.sequences, OLDEST_SEQUENCE)
                 )
             id_hashes = hash_text(rows.frame_ids, Domain.FRAME_ID)
+            # A row outside its `group_id` had been imported, and the store may have lost that link.
+            groups = hash_units(id_hashes, rows.group_ids)
+            is_linked = (groups != rows.units) & (groups != id_hashes)
+            await add_group_links(self._store, np.stack([groups, rows.units], axis=1)[is_linked])
             fingerprints = np.union1d(id_hashes, hash_vectors(rows.features))
             probe = Probe(fingerprints, np.union1d(rows.units, expired.units))
             build_segment = functools.partial(copier.build_segment, rows, expired)

@@ -22,6 +22,7 @@ from fedlabel.services.site.labels import log as label_log
 from fedlabel.services.site.labels.assignments import read_units, update_assignments
 from fedlabel.services.site.labels.events import Assignment, format_assignment_id
 from fedlabel.services.site.labels.guards import DEPARTURE_KEY, GENERATION_KEY, REGRESSION_KEY
+from fedlabel.services.site.labels.imports import IMPORT_WRITE_POLICY, LabelImporter
 from fedlabel.services.site.labels.training import CUTOFF_KEY, retire_units
 from fedlabel.services.site.labels.union import ErrorScope, merge_events
 from fedlabel.services.site.ledger_recovery import (
@@ -139,6 +140,8 @@ class StagedRestore:
 
     async def _merge_events(self, skip_record: ErrorScope) -> None:
         """Events that an interrupted restore has written count as merged: they lack charges."""
+        # The other copy may have committed that import, whose pages must then not be deleted.
+        await LabelImporter(self.staging).roll_back_open_import()
         items = [item async for item in iterate_items(self.staging, "labels/")]
         marker = await self.staging.get(REGRESSION_KEY)
         if marker and marker.value == _RESTORE_MARKER:
@@ -217,10 +220,13 @@ class StagedRestore:
         first: dict[str, bytes | None] = dict.fromkeys(() if self.keeps_current else _ROOT_KEYS)
         if self._current_values.get(REGRESSION_KEY) != _RESTORE_MARKER:
             first[REGRESSION_KEY] = _RESTORE_MARKER
-        if self._conversion and not self.keeps_current:
-            # Otherwise, an interruption would leave records with both class orders in `store`.
-            await store.commit({}, {REGRESSION_KEY: _RESTORE_MARKER})
-            await self._conversion.convert_store(store)
+        conversion = None if self.keeps_current else self._conversion
+        if conversion or IMPORT_WRITE_POLICY.lock_key in self._current_values:
+            # After an interruption, neither must apply to the records that this restore has added.
+            await store.commit({}, first)
+            await LabelImporter(store).roll_back_open_import()
+            if conversion:
+                await conversion.convert_store(store)
             self._current_values = {item.key: item.value async for item in iterate_items(store, "")}
         # The class table must precede the events that use its ids.
         await store.commit({}, first | {label_log.CLASSES_KEY: staged.get(label_log.CLASSES_KEY)})

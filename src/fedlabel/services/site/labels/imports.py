@@ -261,6 +261,11 @@ class LabelImporter:
             else:
                 await asyncio.sleep(_POLL_SECONDS)
 
+    async def roll_back_open_import(self) -> None:
+        """Do not wait for its heartbeat. Call it only while no server runs."""
+        if lock := await self._store.get(_LOCK_KEY):
+            await self._roll_back(lock)
+
     async def _wait_for_draw(self) -> Item | None:
         """Return the item of `DRAW_KEY`, once it announces no draw."""
         get_time = asyncio.get_running_loop().time
