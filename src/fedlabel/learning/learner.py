@@ -109,7 +109,7 @@ class DefaultLearner:
             pick_query,
             label_query,
             None if context.query_index else fit_query,
-            None if fit.is_first else self._discovery.plan_query(state, context),
+            *([] if fit.is_first else self._discovery.plan_queries(state, context)),
         )
         planned = [self._set_length(state, query) for query in queries if query]
         if context.is_staged and len(planned) > 1:
@@ -192,11 +192,20 @@ class DefaultLearner:
 
     def compute_pick_probabilities(self, state: LearnerState, batch: UnitBatch) -> np.ndarray:
         probabilities = self._selector.compute_probabilities(state, batch)
-        return self._discovery.replace_probabilities(state, batch, probabilities)
+        tested = self._discovery.compute_chances(state, batch)
+        probabilities[tested.rows] = tested.probabilities
+        return probabilities
 
     def compute_filler_weights(self, state: LearnerState, batch: UnitBatch) -> np.ndarray:
-        is_tested = self._discovery.mark_tested_units(state, batch.features)
-        return np.where(is_tested, 0, self._selector.compute_filler_weights(state, batch))
+        weights = self._selector.compute_filler_weights(state, batch)
+        tested = self._discovery.compute_chances(state, batch)
+        weights[tested.rows] = tested.filler_weights
+        return weights
+
+    def compute_pick_groups(self, state: LearnerState, batch: UnitBatch) -> np.ndarray:
+        groups = self._selector.compute_pick_groups(state, batch)
+        groups[self._discovery.compute_chances(state, batch).rows] = 0
+        return groups
 
     def export_classifier(self, state: LearnerState) -> Classifier:
         embedding, components = read_section(state, Embedding), read_section(state, Components)
