@@ -71,8 +71,6 @@ The goal was 3 s and a p99 of 50 ms. Without experts, a `new` file takes 2.3 s i
 the frame registry, and 1.3 s for 17 MB of pages through etcd's JSON gateway. Single calls that hold the GIL for 20 to 60 ms while rows are
 resolved make up most of the tail. The next step is to resolve and encode in a child process, as uploads do.
 
-ARCHIVE
-
 ## Left for copies on workers and continuous backups
 
 Closed epochs and pages are immutable values with names that two stores never share for different content, except after an erasure.

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from fedlabel.core import codec
 from fedlabel.core.entries import Commit
 from fedlabel.errors import UnavailableError
+from tests.support.labels import seed_event_ids
 from tests.support.protocol import create_alliance, create_member, get_label_versions, label_queue
 
 
@@ -47,5 +48,7 @@ async def suspend_and_resume(misses_commit, absent_round_count):
 
 @pytest.mark.parametrize("absent_round_count", [1, 2])
 async def test_a_site_that_missed_its_last_commit_resumes_with_the_same_ledger(absent_round_count):
-    expected = await suspend_and_resume(False, absent_round_count)
-    assert await suspend_and_resume(True, absent_round_count) == expected
+    with seed_event_ids():
+        expected = await suspend_and_resume(False, absent_round_count)
+    with seed_event_ids():
+        assert await suspend_and_resume(True, absent_round_count) == expected

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 from fedlabel.core import codec
 from fedlabel.core.entries import list_queries
 from fedlabel.core.messages import StepRequest
+from tests.support.labels import seed_event_ids
 from tests.support.protocol import (
     create_alliance,
     label_queue,
@@ -58,10 +59,11 @@ async def test_round_retried_100_times_equals_round_without_retries():
         return replies[-1]
 
     for alliance, intercept in (plain, None), (retried, repeat_request):
-        await alliance.run_next_round()
-        assert all((await alliance.finish_queues()).values())
-        alliance.intercept = intercept
-        await alliance.run_next_round()
+        with seed_event_ids():
+            await alliance.run_next_round()
+            assert all((await alliance.finish_queues()).values())
+            alliance.intercept = intercept
+            await alliance.run_next_round()
     for name, site in plain.sites.items():
         assert await encode_records(retried.sites[name]) == await encode_records(site)
 

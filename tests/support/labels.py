@@ -1,11 +1,23 @@
 """The label step and the commit of a round, on a store without a site log."""
 
+import random
+import secrets
+from types import SimpleNamespace
+from unittest import mock
+
 import numpy as np
 
 from fedlabel.core.accounts import LabelAccounts
+from fedlabel.services.site.labels import log
 from fedlabel.services.site.labels.assignments import read_units
 from fedlabel.services.site.labels.log import read_index
 from fedlabel.services.site.labels.training import advance_cutoff, publish_labels, select_new_labels
+
+
+def seed_event_ids():
+    """Return a context in which the same appends get the same event ids."""
+    source = SimpleNamespace(randbits=random.Random(0).getrandbits, token_hex=secrets.token_hex)
+    return mock.patch.object(log, "secrets", source)
 
 
 async def cut_off_labels(store, version=1):

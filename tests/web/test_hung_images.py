@@ -10,7 +10,7 @@ import pytest
 from benchmarks.support.queues import queue_assignments
 from fedlabel.errors import UnavailableError
 from fedlabel.services.site.api import claims, images
-from fedlabel.services.site.labels.events import Assignment
+from fedlabel.services.site.labels.events import Assignment, format_assignment_id
 from fedlabel.services.site.queue.labeling import LabelingQueue
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.store.memory import MemoryStore
@@ -30,7 +30,8 @@ async def services(tmp_path, monkeypatch):
         for unit in range(len(EXPERTS))
     ]
     await queue_assignments(
-        store, [Assignment(frame.frame_id, frame, "queued", 0) for frame in frames]
+        store,
+        [Assignment(format_assignment_id(frame.unit), frame, "queued", 0) for frame in frames],
     )
     yield SimpleNamespace(
         store=store,
