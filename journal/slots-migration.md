@@ -58,6 +58,6 @@ between the upgrade and the next round would then have retired the pool. So work
 ## What remains
 
 - A unit whose refused counts took its tails above 22%, and which had expired before the upgrade, is unknown to the ledger. An import of it
-  can exceed the cap by up to 4%.
+  could exceed the cap by up to 4%. So an upgraded site now gives every imported expired unit the old weight of 0.93.
 - Picks of a commit that a site had not applied are dropped, as before.
 - The public batch states each site's allowance as its slot count, so the forecast of the first batch's end is late.

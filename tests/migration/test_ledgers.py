@@ -95,6 +95,18 @@ def test_old_unit_stays_within_the_cap_with_a_new_label(is_assigned, max_percent
     assert weights[0] == 1024
 
 
+@pytest.mark.parametrize("has_spent", [False, True])
+def test_import_of_a_unit_that_expired_under_the_old_budgets_stays_within_the_cap(has_spent):
+    privacy, units = PrivacySettings(), np.array([1, 2], np.uint64)
+    budgets = compute_budgets(privacy)
+    old = Ledger(max_charges={Purpose.TAILS: has_spent * budgets[Purpose.TAILS]})
+    ledger = convert_ledger(old, Contribution(), 0, privacy)
+    expired, other = ledger.get_import_weights({1}).get_weights(units) / 1024
+    training_share = budgets[Purpose.TRAINING] / sum(budgets.values())
+    assert (0.12 + 0.26 + expired**2 * training_share <= 1) == has_spent
+    assert other == 1
+
+
 def test_report_of_a_full_old_ledger_is_the_cap():
     privacy = PrivacySettings()
     old = Ledger(max_charges=compute_old_budgets(privacy))

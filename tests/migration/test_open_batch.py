@@ -20,6 +20,7 @@ from fedlabel.operations.migration import labeling
 from fedlabel.operations.migration.ledger import compute_old_budgets
 from fedlabel.operations.migration.old_log import decode_value, find_old_log
 from fedlabel.operations.migration.stores import migrate_site_store
+from fedlabel.services.site.api.labels import LabelApi
 from fedlabel.services.site.labels.assignments import read_assignments
 from fedlabel.services.site.labels.events import format_assignment_id
 from fedlabel.services.site.slot_queue import SLOT_PREFIX
@@ -70,6 +71,14 @@ async def test_batch_waits_for_the_last_site_and_trains_all_picks(name):
     assert await get_label_versions(site, picks) == {version + 1}
     labels = site.participant.log.state.ledger.labels
     assert set(labels.weights[labels.versions == version + 1]) == {912}
+    get_classes = mock.AsyncMock(return_value=alliance.federation.classes)
+    services = mock.Mock(
+        participant=site.participant, queue=site.queue, list_label_classes=get_classes
+    )
+    listed = {
+        item.assignment_id: item.weight for item in (await LabelApi(services).list_labels()).items
+    }
+    assert {listed[item.assignment_id] for item in picks} == {912 / FULL_WEIGHT}
 
 
 async def test_finished_batch_is_not_tested_before_its_old_deadline():

@@ -3,6 +3,8 @@
 Each method takes the public state in which the entry's action runs.
 """
 
+from collections.abc import Collection
+
 import msgspec
 import numpy as np
 from msgspec.structs import replace
@@ -67,6 +69,8 @@ class Ledger(msgspec.Struct, frozen=True):
     imported_units: np.ndarray = np.zeros(0, np.uint64)
     reduced_weights: ReducedWeights = ReducedWeights()
     """Its rows never expire, because a label file can bring any unit back."""
+    expired_unit_weight: int = FULL_WEIGHT
+    """Lower if a unit that has left `units` may have spent more than the other budgets allow."""
     pending_draw: Draw | None = None
     """That of the open round."""
     day_counts: tuple[int, DayCounts] = (-1, DayCounts())
@@ -105,6 +109,12 @@ class Ledger(msgspec.Struct, frozen=True):
     def get_day_counts(self, public: PublicState) -> DayCounts:
         period_index, counts = self.day_counts
         return counts if period_index == public.budget.period_index else DayCounts()
+
+    def get_import_weights(self, expired_units: Collection[int]) -> ReducedWeights:
+        """Return the reduced weights for a label file that brings `expired_units` back."""
+        units = np.array(sorted(expired_units), np.uint64)
+        weights = np.full(len(units), self.expired_unit_weight, np.int16)
+        return self.reduced_weights.add_rows(ReducedWeights(units, weights))
 
     def create_labels(
         self,

@@ -105,6 +105,7 @@ def convert_ledger(
     return replace(
         old,
         reduced_weights=ReducedWeights(overdrawn_units, weights),
+        expired_unit_weight=weight if old.max_charges.get(Purpose.TAILS) else FULL_WEIGHT,
         units=replace(units, charges=charges),
         lost_tail_charge=(loss_round_index, lost_charge),
         retired_sequence=retired_sequence,

@@ -167,7 +167,8 @@ class ImportApi(SiteApi):
         await register_import(services, [frame for frame, _ in new_rows])
         ledger = (await services.participant.log.refresh()).ledger
         accounts, now = ledger.labels, services.clock()
-        source = source._replace(reduced_weights=ledger.reduced_weights, time=now)
+        weights = ledger.get_import_weights(lookup.expired_units)
+        source = source._replace(reduced_weights=weights, time=now)
         corrections = [
             Correction(item.assignment_id, label, account.name, now, frame)
             for item, frame, label in changed

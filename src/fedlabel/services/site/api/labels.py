@@ -4,6 +4,8 @@ from datetime import date
 from typing import Annotated
 
 import msgspec
+import numpy as np
+from msgspec.structs import replace
 
 from fedlabel.core.accounting import FULL_WEIGHT
 from fedlabel.errors import ConflictError, InvalidInputError
@@ -62,6 +64,7 @@ class AssignmentItem(msgspec.Struct, frozen=True):
 class LabelApi:
     def __init__(self, services: SiteServices) -> None:
         self._queue = services.queue
+        self._log = services.participant.log
         self._store = services.store
         self._clock = services.clock
         self._guard_label = services.guard_label
@@ -135,7 +138,14 @@ class LabelApi:
         self, assignments: list[Assignment], next_cursor: str | None
     ) -> Page[AssignmentItem]:
         classes = await self._list_label_classes()
-        return Page([describe_assignment(item, classes) for item in assignments], next_cursor)
+        # Only the ledger has the weights that a migration gave to the picks of an earlier release.
+        units = np.array([item.frame.unit for item in assignments], np.uint64)
+        weights = self._log.state.ledger.reduced_weights.get_weights(units).tolist()
+        items = [
+            describe_assignment(replace(item, weight=min(item.weight, weight)), classes)
+            for item, weight in zip(assignments, weights, strict=True)
+        ]
+        return Page(items, next_cursor)
 
 
 def describe_assignment(assignment: Assignment, classes: tuple[str, ...]) -> AssignmentItem:
