@@ -63,3 +63,5 @@ that a site read.
 | Always verify, and keep the replies in each site's record | Chosen. A learner step's record grows by one vector for each member. A rebuild no longer aborts a round. |
 
 An entry whose replies do not verify can now be passed only by rebuilding the alliance store.
+
+Signatures and verifiers later removed that limit and met the traffic goal: see `linear-traffic.md`.
