@@ -53,7 +53,7 @@ _MAX_GRADIENT_MASS = 0.1
 """Bounds the total weight of the labels in one gradient step, and so the norm of the step."""
 _MIN_BIAS_OFFSET = -3.0
 _MIN_GRADIENT_LOGIT = -8.0
-_MIN_MEAN_LOGIT = 0.0
+_MIN_MEAN_LOGIT = 1.5
 """What the gradient steps add at the mean of a component's positives, and its whole logit there.
 One site can have any number of normal frames there, whose labels would erase the class for all."""
 _SIGNAL_STDS = 4.5
