@@ -24,8 +24,9 @@ from benchmarks.quality.scenarios.staffing import apply_staffing
 from fedlabel.learning.evaluation.alarms import compute_margins
 from fedlabel.learning.model.classifier import predict_probabilities
 from fedlabel.learning.model.decisions import compute_class_scores
-from fedlabel.services.site.evaluation.estimates import FOLD_COUNT, fit_fold_models
+from fedlabel.services.site.evaluation.estimates import FOLD_COUNT, fit_fold_model
 from fedlabel.services.site.evaluation.labels import read_labels
+from fedlabel.services.site.evaluation.local_fits import sample_pool
 from fedlabel.services.site.evaluation.quality import QualityMonitor
 from fedlabel.services.site.frame_lookup import hash_batch
 from fedlabel.storage.tables.frames import read_frame_batches
@@ -107,7 +108,8 @@ async def check_site(site, truth, classes, includes_alone):
         "production": (estimate.shared, is_covered & ~is_uploaded, predictions),
     }
     if estimate.alone:
-        models = await fit_fold_models(site.pool, labeled, classifier)
+        sample = await sample_pool(site.pool)
+        models = [fit_fold_model(labeled, sample, len(classes), fold) for fold in range(FOLD_COUNT)]
         folds = (truth.units % FOLD_COUNT).astype(int)
         scores = np.array(list(map(truth.score_units, models)))[folds, range(len(folds))]
         limit = np.append(np.inf, -np.sort(-scores[pool].max(1)))[np.sum(predictions[pool] > 0)]

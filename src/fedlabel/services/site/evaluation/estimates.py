@@ -15,7 +15,6 @@ from fedlabel.learning.model.classifier import Classifier
 from fedlabel.learning.model.decisions import Thresholds
 from fedlabel.learning.model.site_model import fit_standalone_model
 from fedlabel.services.site.evaluation.labels import select_drawn_labels, stack_labels
-from fedlabel.services.site.evaluation.local_fits import sample_pool
 from fedlabel.services.site.evaluation.pool_sample import ScoredSample, score_pool_sample
 from fedlabel.services.site.labels.events import Assignment
 from fedlabel.storage.pool.interface import Pool
@@ -154,20 +153,13 @@ def _add_figures(
     return replace(estimate, warnings=_describe_newer_packs(estimate, is_newer_alarm))
 
 
-async def fit_fold_models(
-    pool: Pool, labeled: Sequence[Assignment], shared: Classifier
-) -> list[Classifier]:
-    """Return no model unless the site has labels of defects."""
-    if not any(item.label for item in labeled):
-        return []
-    pool_sample = await sample_pool(pool)
-
-    def fit_fold(fold: int) -> Classifier:
-        items = [item for item in labeled if item.frame.unit % FOLD_COUNT != fold]
-        features, labels = stack_labels(items, shared.feature_count)
-        return fit_standalone_model(features, labels, pool_sample, shared.class_count)
-
-    return [await asyncio.to_thread(fit_fold, fold) for fold in range(FOLD_COUNT)]
+def fit_fold_model(
+    labeled: Sequence[Assignment], pool_sample: np.ndarray, class_count: int, fold: int
+) -> Classifier:
+    """Fit a model of the site's labels alone, without those of `fold`."""
+    items = [item for item in labeled if item.frame.unit % FOLD_COUNT != fold]
+    features, labels = stack_labels(items, pool_sample.shape[1])
+    return fit_standalone_model(features, labels, pool_sample, class_count)
 
 
 def _describe_regression(
@@ -190,7 +182,7 @@ async def estimate_versions(
     classes: Sequence[str],
     models: Sequence[AlarmModel],
     reference: AlarmModel | None = None,
-    includes_alone: bool = False,
+    fold_models: Sequence[Classifier] = (),
 ) -> tuple[list[VersionEstimate], str | None]:
     """Also return a warning if the first of `models` is worse than `reference`."""
     estimates = [
@@ -199,9 +191,7 @@ async def estimate_versions(
     ]
     scored, sample = [*models, *filter(None, [reference])], None
     if select_drawn_labels(labeled):
-        classifiers = [model.classifier for model in scored]
-        if includes_alone:
-            classifiers += await fit_fold_models(pool, labeled, classifiers[0])
+        classifiers = [*(model.classifier for model in scored), *fold_models]
         sample = await score_pool_sample(pool, labeled, classifiers, len(classes))
     if sample is None:
         note = "Too little evidence for any estimate: experts have labeled no pack of the pool."
@@ -213,7 +203,7 @@ async def estimate_versions(
             find_alarms(sample.packs, model.compute_margins(scores[:, index]))
             for index, model in enumerate(scored)
         ]
-        if scores.shape[1] > len(scored):
+        if fold_models:
             columns = len(scored) + (sample.units % FOLD_COUNT).astype(np.int64)
             alone = find_alarms(sample.packs, scores[np.arange(len(scores)), columns])
         for index, model in enumerate(models):

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import time
 from collections.abc import Awaitable, Callable, Sequence
 from typing import NoReturn
@@ -16,16 +17,19 @@ from fedlabel.learning.model.decisions import Thresholds
 from fedlabel.services.protocol.models import ModelRegistry
 from fedlabel.services.site.evaluation.drift import MAX_DISTANCE, Drift, measure_drift
 from fedlabel.services.site.evaluation.estimates import (
+    FOLD_COUNT,
     AlarmModel,
     VersionEstimate,
     estimate_versions,
+    fit_fold_model,
 )
 from fedlabel.services.site.evaluation.held_out import HELD_OUT_KEY, read_held_out
-from fedlabel.services.site.evaluation.labels import read_labels
+from fedlabel.services.site.evaluation.labels import read_labels, select_drawn_labels
 from fedlabel.services.site.evaluation.local_fits import (
     fit_thresholds,
     get_approved_thresholds,
     measure_pool_profile,
+    sample_pool,
 )
 from fedlabel.services.site.evaluation.version_scores import VersionQuality, VersionScorer
 from fedlabel.services.site.labels.events import Assignment
@@ -124,8 +128,16 @@ class QualityMonitor:
         classifier = await self._models.get_classifier(version)
         labeled = await read_labels(self._store, classifier.feature_count)
         model = await self._create_model(version, classifier, labeled, threshold)
+        folds = []
+        if includes_alone and select_drawn_labels(labeled) and any(item.label for item in labeled):
+            fit = functools.partial(
+                fit_fold_model, labeled, await sample_pool(self._pool), classifier.class_count
+            )
+            for fold in range(FOLD_COUNT):
+                folds.append(await asyncio.to_thread(fit, fold))
+                await self._wait_for_round_end()  # The three fits can outlast a round's lead time.
         (estimate,), _ = await estimate_versions(
-            self._pool, labeled, self._get_classes(), [model], includes_alone=includes_alone
+            self._pool, labeled, self._get_classes(), [model], fold_models=folds
         )
         return estimate
 
