@@ -13,6 +13,7 @@ from fedlabel.core.accounting import FULL_WEIGHT, MAX_FILLER_WEIGHT
 from fedlabel.core.federation import SECONDS_PER_DAY, Shift
 from fedlabel.core.mechanisms.draw import DrawQuery
 from fedlabel.errors import EarlyClaimError
+from fedlabel.learning import planner
 from fedlabel.learning.calendars import get_frame_seconds
 from fedlabel.operations.backup.bulk_writes import delete_prefix
 from fedlabel.services.site import request_timer
@@ -27,6 +28,7 @@ from tests.support.protocol import (
     import_units,
     label_queue,
     list_assignments,
+    list_contributions,
     upload_frames,
 )
 
@@ -73,6 +75,18 @@ async def test_fillers_train_at_their_public_weight_in_a_shuffled_order():
     units = np.array([item.frame.unit for item in labeled], np.uint64)
     assert accounts.get_values(accounts.weights, units).tolist() == weights
     assert await get_label_versions(site, labeled) == {2}
+
+
+async def test_picks_beyond_the_limit_of_their_group_get_the_weight_of_fillers(monkeypatch):
+    monkeypatch.setattr(planner, "compute_group_limits", lambda *args: (-100,) * len(args[-1]))
+    alliance = create_alliance(is_scheduled=True, frame_count=3000, daily_label_budget=660)
+    await alliance.run_next_round()
+    log = alliance.sites["a"].participant.log
+    records = [record async for record in log.read_records(0, log.record_count)]
+    draw = list_contributions(records, DrawQuery)[0].draw
+    groups, weights = np.array(draw.pick_groups), draw.weights[: len(draw.pick_groups)]
+    assert set(weights[groups == 0]) == {FULL_WEIGHT}
+    assert set(weights[groups > 0]) == {MAX_FILLER_WEIGHT}
 
 
 async def test_early_claim_is_refused_until_frame_seconds_have_passed():
@@ -143,6 +157,35 @@ def test_expert_catches_up_after_a_slow_frame_within_the_slack(slow_seconds, del
         turns = turns.add_turn("key", slot, "ann", time)
         time += seconds
     assert turns.finished_at == MIDNIGHT + 4 * 60 + 600 + delay_seconds
+
+
+@pytest.mark.parametrize("is_late", [False, True])
+async def test_only_blanks_that_are_unfinished_at_midnight_lower_the_next_days_draws(is_late):
+    calendar = ON_CALL | {"shifts": (Shift(0, 24, 20),)}
+    members = tuple(create_member(name, **calendar) for name in "abc")
+    alliance = create_alliance(members, 3000, is_scheduled=True, daily_label_budget=660)
+    await alliance.set_time(MIDNIGHT - 1800)
+    assert (await alliance.run_next_round()).releases_picks
+    slot_count = await count_slots(alliance.sites["a"])
+    if is_late:
+        await alliance.run_next_round()
+    await alliance.finish_queues()
+    assert (await alliance.run_next_round()).releases_picks
+    site = alliance.driver.log.state.batch.sites["a"]
+    assert site.claim_allowance - site.draw_allowance == is_late * slot_count
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="LOSS-42: the noise's margin exceeds the candidates"
+)
+async def test_site_with_few_candidates_keeps_them_or_labels_them():
+    alliance = create_alliance(frame_count=0, is_scheduled=True)
+    for seed, (site, count) in enumerate(
+        zip(alliance.sites.values(), (12, 3000, 3000), strict=True)
+    ):
+        upload_frames(site, count, seed)
+    await alliance.run_next_round()
+    assert 0 not in alliance.sites["a"].participant.log.state.ledger.reduced_weights.weights
 
 
 async def test_open_frame_delays_nothing_and_its_answer_enters_the_next_version():
