@@ -16,9 +16,10 @@ from fedlabel.errors import EarlyClaimError
 from fedlabel.learning import planner
 from fedlabel.learning.calendars import get_frame_seconds
 from fedlabel.operations.backup.bulk_writes import delete_prefix
-from fedlabel.services.site import request_timer
+from fedlabel.services.site import request_timer, round_outputs
 from fedlabel.services.site.queue.picks import cancel_unanswered_picks
-from fedlabel.services.site.slot_queue import Slot, Turns
+from fedlabel.services.site.reports import read_status
+from fedlabel.services.site.slot_queue import Slot, Turns, write_slots
 from fedlabel.storage.store.archive import ARCHIVED_PREFIX
 from tests.support.protocol import (
     MIDNIGHT,
@@ -62,6 +63,21 @@ async def test_each_site_gets_its_public_slots_whatever_its_pool(is_on_call):
     assert batch.padding == ("blanks" if is_on_call else "fillers")
     for name, site in alliance.sites.items():
         assert await count_slots(site) == batch.sites[name].slot_count
+
+
+async def test_picks_whose_slots_are_not_written_yet_are_no_spent_allowance(monkeypatch):
+    alliance, counts = create_alliance(is_scheduled=True), []
+    sites = {site.store: site for site in alliance.sites.values()}
+
+    async def read_status_and_write(store, *arguments):
+        site = sites[store]
+        status = await read_status(store, site.participant.log.state, MIDNIGHT, None, None)
+        counts.append(status.slot_count)
+        await write_slots(store, *arguments)
+
+    monkeypatch.setattr(round_outputs, "write_slots", read_status_and_write)
+    await alliance.run_next_round()
+    assert counts == [0, 0, 0]
 
 
 async def test_fillers_train_at_their_public_weight_in_a_shuffled_order():

@@ -89,7 +89,8 @@ async def read_status(
     public, batch = state.public, describe_batch(state.public)
     slot_count, today_count = await read_slot_progress(store, time)
     if not public.batch.is_timed:
-        slot_count = (await count_states(store)).queued_count
+        # A commit writes the picks before their slots.
+        slot_count = min(slot_count, (await count_states(store)).queued_count)
     return ParticipantStatus(
         log_length=public.next_index,
         round_index=public.round_index if public.next_index else None,
