@@ -71,6 +71,10 @@ The goal was 3 s and a p99 of 50 ms. Without experts, a `new` file takes 2.3 s i
 the frame registry, and 1.3 s for 17 MB of pages through etcd's JSON gateway. Single calls that hold the GIL for 20 to 60 ms while rows are
 resolved make up most of the tail. The next step is to resolve and encode in a child process, as uploads do.
 
+`python -m benchmarks.storage.archive DIRECTORY 100000`, one run, shows the costs. An answered pick takes about 1,250 bytes of archive
+instead of 650. A server loads the index in 0.8 to 1.0 s, although the benchmark writes larger batches than experts do. Counting takes 3 ms
+instead of 90. Listing all labels takes 12 to 19 s, about twice as long for each label, because it reads single pages and not ranges.
+
 ## Left for copies on workers and continuous backups
 
 Closed epochs and pages are immutable values with names that two stores never share for different content, except after an erasure.
