@@ -6,6 +6,6 @@
 
 **Cause (by reading):** `publish_saved_labels` assumes that a backup's unpublished labels entered the next version, even if the ledger replica has no account for them. If that version is no longer retained, `_recover_labels` would also drop their accounts; that case was not run.
 
-**Fix:** If the recovered ledger lacks no label step, a label without an account in it enters the next version. Once the guessed version has left the ledger, that is known only for imports, so a pick keeps the guess.
+**Fix:** If the recovered ledger lacks no label step, a label without an account in it enters the next version. So does a correction whose account has a former label: the first fix missed that, and a run on real processes showed it. Once the guessed version has left the ledger, that is known only for imports, so a pick keeps the guess.
 
 **Test:** `test_restored_label_is_in_no_version_that_was_trained_without_it` in tests/backup/test_restored_ledger.py.

@@ -262,3 +262,17 @@ async def test_restored_label_is_in_no_version_that_was_trained_without_it(is_st
     await observer.run_rounds(1)
     records = [item async for item in iterate_assignments(site.store, "")]
     assert [item.first_model_version for item in records if item.frame.unit == unit] == [3]
+
+
+async def test_restored_correction_is_trained_on_if_the_ledger_has_its_former_label():
+    _, observer, site, (label, *_) = await start_alliance()
+    await observer.run_rounds(1)
+    old_backup, new_class = await create_backup(site), 1 - label.label
+    await correct_label(site.store, Correction(label.assignment_id, new_class, "operator", 0))
+    for backup in old_backup, await create_backup(site):
+        await restore_backup(site, backup, True, observer.replicas["a"], accepts_uploads=True)
+        await observer.run_rounds(1)
+    accounts = site.participant.log.state.ledger.labels
+    assert accounts.labels[accounts.units == label.frame.unit].tolist() == [new_class]
+    assert await get_label_versions(site, [label]) == {4}
+    await observer.check_spend(site)

@@ -11,6 +11,7 @@ from fedlabel.core.ledger import Ledger
 from fedlabel.core.state import PublicState
 from fedlabel.services.site.label_cutoffs import list_round_labels
 from fedlabel.services.site.labels.assignments import list_ids, read_units
+from fedlabel.services.site.labels.index import EventIndex
 from fedlabel.services.site.labels.log import read_index
 from fedlabel.services.site.labels.training import publish_labels, select_new_labels
 from fedlabel.services.site.queue.labeling import CLAIM_PREFIX
@@ -70,6 +71,24 @@ async def _update_class_indexes(store: Store, labels: list[SavedLabel]) -> list[
     return [replace(item, label=indexes.get(item.event_id) or item.label) for item in labels]
 
 
+def _mask_untrained(
+    index: EventIndex,
+    ledger: Ledger,
+    units: np.ndarray,
+    event_ids: np.ndarray,
+    versions: np.ndarray,
+) -> np.ndarray:
+    """Return which of `event_ids` the `ledger` shows not to be in their assumed `versions`."""
+    accounts, is_picked = ledger.labels, index.table.get_values(index.table.is_picked, units)
+    trained_ids = accounts.get_values(accounts.event_ids, units)
+    has_former_label = np.isin(trained_ids, index.find_events(units)["event_id"])
+    # The account of an expired version is gone, but `imported_units` keeps an import's unit.
+    needs_account = ~(is_picked | np.isin(units, ledger.imported_units))
+    needs_account |= versions >= ledger.first_retained_version
+    lacks_account = needs_account & ~accounts.find_rows(units)[1]
+    return np.asarray(lacks_account | (has_former_label & (trained_ids != event_ids)))
+
+
 async def publish_saved_labels(
     store: Store, backup: SiteState, current: PublicState, min_version: int, ledger: Ledger | None
 ) -> LabelAccounts:
@@ -97,12 +116,10 @@ async def publish_saved_labels(
     versions = np.array([offset_versions[offset] for offset in offsets], np.int64)
     versions = np.maximum(versions, min(next_version, min_version))
     units = np.array([item.unit for item in saved], np.uint64)
+    event_ids = np.array([item.event_id for item in saved], np.int64)
     if ledger:
-        # The account of an expired version is gone, but `imported_units` keeps an import's unit.
-        table = (await read_index(store)).table
-        is_new = ~np.isin(units, ledger.imported_units) & ~table.get_values(table.is_picked, units)
-        is_new |= versions >= ledger.first_retained_version
-        versions[is_new & ~ledger.labels.find_rows(units)[1]] = next_version
+        is_untrained = _mask_untrained(await read_index(store), ledger, units, event_ids, versions)
+        versions[is_untrained] = next_version
     labels = backup.ledger.create_labels(
         current,
         units=units,
@@ -110,7 +127,6 @@ async def publish_saved_labels(
         is_unused=np.array([item.is_unused for item in saved], np.bool_),
         max_weights=np.array([item.weight for item in saved], np.int64),
     )
-    event_ids = np.array([item.event_id for item in saved], np.int64)
     labels = replace(labels, versions=versions, event_ids=event_ids)
     for version in np.unique(versions[versions < next_version]).tolist():
         await publish_labels(store, labels, version)
