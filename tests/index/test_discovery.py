@@ -12,6 +12,7 @@ from fedlabel.learning.index.regions import RegionTable
 from fedlabel.learning.index.testing import RegionTests
 from fedlabel.learning.interface import PickLimits
 from fedlabel.learning.sections import has_section, read_section
+from fedlabel.learning.selection.selector import Selection
 from fedlabel.services.site.pool_sums import ExactSum, PoolReader
 from tests.support.defect_data import measure_precisions
 from tests.support.learner_contract import PerturbedRun, check_row_independence
@@ -19,7 +20,7 @@ from tests.support.learner_run import LearnerRun
 
 UNIT_COUNT = 50_000
 LIMITS = PickLimits(200, 25)
-OPTIONS = {"region_test_share": 0.4}
+UNLIMITED, DISABLED = {"region_test_share": 0.4}, {"limited_test_share": 0}
 FIT_ROUND_COUNT = 28
 
 
@@ -54,14 +55,16 @@ def run_idle_rounds(run, round_count=FIT_ROUND_COUNT, **options):
 
 
 def start_run(run_type=LearnerRun, **settings):
-    run = run_type(*draw_pool(), **{"learner_options": OPTIONS} | settings)
+    run = run_type(*draw_pool(), **settings)
     run.run_round(LIMITS)
     return run
 
 
-@pytest.mark.parametrize(("share", "is_found"), [(0.4, True), (0, False)])
-def test_only_the_index_finds_a_defect_that_is_no_outlier(share, is_found):
-    run = start_run(learner_options={"region_test_share": share})
+@pytest.mark.parametrize(
+    ("options", "is_found"), [({}, True), (UNLIMITED, True), (DISABLED, False)]
+)
+def test_only_the_index_finds_a_defect_that_is_no_outlier(options, is_found):
+    run = start_run(learner_options=options)
     run_idle_rounds(run)
     batches = run.run_rounds(6, LIMITS)
     _, labels = draw_pool()
@@ -71,8 +74,20 @@ def test_only_the_index_finds_a_defect_that_is_no_outlier(share, is_found):
     assert max(labels[rows].sum() for rows in batches) < 1.5 * LIMITS.class_limit
 
 
-def test_index_keeps_the_contract_of_a_learner(monkeypatch):
-    run = start_run(PerturbedRun)
+def test_tests_and_one_class_together_fit_in_the_class_limit():
+    run, test_counts = start_run(), []
+    run_idle_rounds(run)
+    for _ in range(6):
+        run.run_round(LIMITS)
+        test_counts.append(read_section(run.state, RegionTests).rows.planned_counts.sum())
+        class_limit = read_section(run.state, Selection).class_limit
+        assert test_counts[-1] + class_limit == pytest.approx(LIMITS.class_limit)
+    assert max(test_counts) > LIMITS.class_limit / 2
+
+
+@pytest.mark.parametrize("options", [{}, UNLIMITED])
+def test_index_keeps_the_contract_of_a_learner(monkeypatch, options):
+    run = start_run(PerturbedRun, learner_options=options)
     names = check_row_independence(monkeypatch, run)
     run_idle_rounds(run)
     for _ in range(4):
@@ -84,7 +99,7 @@ def test_index_keeps_the_contract_of_a_learner(monkeypatch):
 
 def test_later_fit_reads_only_new_units_and_finds_their_defect():
     features, labels = draw_pool(2 * UNIT_COUNT, UNIT_COUNT, defect_rate=0.008)
-    run = LearnerRun(features, labels, learner_options=OPTIONS)
+    run = LearnerRun(features, labels)
     run.run_round(LIMITS, UNIT_COUNT)
     run_idle_rounds(run, pool_size=UNIT_COUNT)
     first_charge = run.site.public.cohorts.charges[0]
@@ -134,7 +149,7 @@ def test_tests_continue_with_a_new_class_and_end_with_the_option():
     run.run_rounds(2, LIMITS)
     assert read_section(run.state, RegionTests).rows.log_likelihoods.shape[1] == 2
     assert run.draw.tails.regions
-    run.federation = replace(run.federation, learner_options={"region_test_share": 0})
+    run.federation = replace(run.federation, learner_options=DISABLED)
     run.run_round(LIMITS)
     assert run.draw.pick_count == pytest.approx(LIMITS.max_count)
     assert not run.draw.tails.regions
@@ -142,7 +157,7 @@ def test_tests_continue_with_a_new_class_and_end_with_the_option():
 
 @pytest.mark.parametrize(("unit_count", "strategy"), [(8000, "default"), (UNIT_COUNT, "random")])
 def test_small_pool_and_other_strategies_get_no_index(unit_count, strategy):
-    run = LearnerRun(*draw_pool(unit_count), strategy=strategy, learner_options=OPTIONS)
+    run = LearnerRun(*draw_pool(unit_count), strategy=strategy)
     run.run_round(LIMITS)
     assert run_idle_rounds(run, 3) == []
     assert not has_section(run.state, IndexFit)

@@ -13,7 +13,7 @@ import msgspec
 from tqdm import tqdm
 
 from fedlabel.cli.cadence import describe_cadence
-from fedlabel.cli.options import COUNT, FiniteFloatRange, OptionTable, settings_options
+from fedlabel.cli.options import COUNT, OptionTable, settings_options
 from fedlabel.cli.output import print_progress, print_result
 from fedlabel.core.federation import DEFAULT_PRIVACY, Allocation
 from fedlabel.learning.cadence import forecast_cadence
@@ -41,11 +41,6 @@ _OPTIONS: OptionTable = {
     "--rounds": ("round_count", COUNT, "Number of rounds, if not the scenario's."),
     "--seed": ("seed", int, "Seed of the experts' errors and of in-process noise."),
     "--strategy": ("strategy", str, "default, margin, random or a plugin's name."),
-    "--region-test-share": (
-        "region_test_share",
-        FiniteFloatRange(0, 0.6),
-        "The most picks that test regions of the index, such as 0.4. With 0, none is fitted.",
-    ),
     "--skip-idle-rounds/--no-skip-idle-rounds": (
         "skips_idle_rounds",
         bool,
@@ -70,15 +65,28 @@ _OPTIONS: OptionTable = {
 @settings_options("options", SimulationOptions(), _OPTIONS)
 @click.option("--epsilon", default=DEFAULT_PRIVACY.epsilon, help="Privacy cap of each unit.")
 @click.option(
+    "--learner-option",
+    "learner_options",
+    type=(str, float),
+    multiple=True,
+    help="A name and a value, as in the federation file's learner_options.",
+)
+@click.option(
     "--baseline/--no-baseline",
     default=True,
     help="Compare with methods that have no privacy, if the scenario has a test set.",
 )
 def simulate(
-    scenario: Path, output: Path, options: SimulationOptions, epsilon: float, baseline: bool
+    scenario: Path,
+    output: Path,
+    options: SimulationOptions,
+    epsilon: float,
+    learner_options: tuple[tuple[str, float], ...],
+    baseline: bool,
 ) -> None:
     """Run the scenario in the directory SCENARIO with simulated experts on a simulated clock."""
-    options = replace(options, privacy=msgspec.structs.replace(DEFAULT_PRIVACY, epsilon=epsilon))
+    privacy = msgspec.structs.replace(DEFAULT_PRIVACY, epsilon=epsilon)
+    options = replace(options, privacy=privacy, learner_options=learner_options)
     print_summary(run_simulation(scenario, output, options, baseline))
 
 

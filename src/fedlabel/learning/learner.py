@@ -128,7 +128,7 @@ class DefaultLearner:
         elif isinstance(query, CountQuery | SampleQuery):
             new_fit = encoder_fitting.apply_sum(fit, self._settings, context, query, total)
             if new_fit.is_running and not fit.is_running:
-                factor = self._discovery.get_encoder_factor(new_fit.unit_count)
+                factor = self._discovery.get_encoder_factor(state, new_fit.unit_count)
                 new_fit = replace(new_fit, rho_left=factor * new_fit.rho_left)
             previous = read_section(state, Embedding), read_section(state, Components)
             is_refit = fit.is_running and not fit.is_first

@@ -47,15 +47,16 @@ from fedlabel.learning.training.statistics import Statistics
 
 TESTED_LABELS_NAME = "tested_labels"
 LABEL_SHARE = 0.75
-"""A test's defect label spends this share of its budget on the count of its region and class."""
+"""A test's label spends this share of its budget on the count of its region and class."""
 ENCODER_FACTOR = 0.3
 """Of an encoder fit's budget, if its units are numerous enough to pay for an index too."""
+_MAX_NARROW_FEATURE_COUNT = 64
 _POOL_COUNT_NAME = QUERY_PREFIX + "pool"
 """It comes with each survey, since the last histogram may predate an admission."""
 _FETCHED_COUNT = 40
 """The units of a tested region from which a draw picks."""
 _FIRST_TEST_PRIORITY = 30
-"""A site with too many picks cuts ordinary ones, then first tests, and those of a class last."""
+"""A site with too many picks cuts ordinary ones, then unlimited first tests, then the others."""
 
 
 class TestChances(NamedTuple):
@@ -71,11 +72,19 @@ class Discovery:
 
     def __init__(self, settings: LearnerSettings, parameters: Hyperparameters) -> None:
         self._settings = settings
-        self._max_share = parameters.region_test_share * (settings.strategy == "default")
+        self._parameters = parameters
+        self._is_limited = not parameters.region_test_share
+        """Otherwise a site may lack slots for the tests, and cut them."""
+        has_tests = parameters.region_test_share or parameters.limited_test_share
+        self._is_enabled = bool(has_tests) and settings.strategy == "default"
         self._label_amplitude = math.sqrt(2 * LABEL_SHARE * settings.training_rho)
 
-    def get_encoder_factor(self, unit_count: float) -> float:
-        return ENCODER_FACTOR if self._max_share and unit_count >= fitting.MIN_FIT_COUNT else 1
+    def get_encoder_factor(self, state: LearnerState, unit_count: float) -> float:
+        """A first encoder of many features needs its whole budget. The index then starts later."""
+        is_narrow = self._settings.feature_count <= _MAX_NARROW_FEATURE_COUNT
+        is_shared = is_narrow or has_section(state, RegionTable)
+        is_shared &= self._is_enabled and unit_count >= fitting.MIN_FIT_COUNT
+        return ENCODER_FACTOR if is_shared else 1
 
     def get_region_map(self, state: LearnerState) -> RegionMap | None:
         return read_section(state, RegionTable).region_map if self._has_table(state) else None
@@ -104,7 +113,7 @@ class Discovery:
         """
         is_admitting = context.admission_round_index == context.round_index
         is_deferred = is_admitting and context.round_index - 1 not in context.cohort_rho_left
-        if context.query_index or is_deferred or not self._max_share:
+        if context.query_index or is_deferred or not self._is_enabled:
             return []
         if self._has_table(state) and (query := self._plan_survey(state, context)):
             rho = fitting.COUNT_SHARE * self._settings.statistics_rho
@@ -167,10 +176,10 @@ class Discovery:
     ) -> tuple[IndexedRows, LabelBatch]:
         """Also return `batch` with the budgets that are left.
 
-        Normal labels are not counted, as a shortfall would show that their site has cut its picks.
+        Only limited tests count normal labels, whose shortfall would show that a site cuts tests.
         """
-        rows, class_count = read_section(state, RegionTests).rows, self._settings.class_count - 1
-        is_new = is_new & (batch.labels > 0)
+        rows, class_count = read_section(state, RegionTests).rows, self._settings.class_count
+        is_new = is_new & ((batch.labels > 0) | self._is_limited)
         positions = np.full(len(is_new), -1)
         positions[is_new] = _find_positions(state, rows.surveys.regions, batch.features[is_new])
         is_counted = (positions >= 0) & rows.is_active[positions]
@@ -178,7 +187,7 @@ class Discovery:
             is_counted * LABEL_SHARE * np.minimum(batch.remaining_rho, self._settings.training_rho)
         )
         block = IndexedRows(
-            is_counted * (positions * class_count + batch.labels - 1),
+            is_counted * (positions * class_count + batch.labels),
             np.sqrt(2 * rho)[:, None],
             len(rows.is_active) * class_count,
         )
@@ -188,7 +197,7 @@ class Discovery:
         self, state: LearnerState, context: RoundContext, total: np.ndarray
     ) -> tuple[LearnerState, np.ndarray]:
         """Read the end of `total`, and also return the rest."""
-        tests, class_count = read_section(state, RegionTests), self._settings.class_count - 1
+        tests, class_count = read_section(state, RegionTests), self._settings.class_count
         total, counts = np.split(total, [-len(tests.rows.is_active) * class_count])
         tests = testing.apply_label_counts(
             tests,
@@ -196,6 +205,7 @@ class Discovery:
             context,
             counts.reshape(-1, class_count) / self._label_amplitude,
             self._settings.noise_std / self._label_amplitude,
+            has_normal_counts=self._is_limited,
         )
         return write_sections(tests), total
 
@@ -222,7 +232,7 @@ class Discovery:
             read_section(state, RegionTable),
             read_section(state, Components),
             context,
-            self._max_share,
+            self._parameters,
             _get_pool_count(state),
         )
         max_count = limits.max_count - math.ceil(tests.rows.planned_counts.sum() - 1e-3)
@@ -270,11 +280,12 @@ class Discovery:
         embedded = embed_features(read_section(state, Embedding), features)
         is_explained = surveys.mark_explained_rows(read_section(state, Components), embedded)
         probabilities = np.minimum(pick_counts / unit_counts, 1) * ~is_explained
-        weights = probabilities * (pick_counts <= FIRST_PICK_COUNT) / _FIRST_TEST_PRIORITY
+        is_expendable = (pick_counts <= FIRST_PICK_COUNT) & (not self._is_limited)
+        weights = probabilities * is_expendable / _FIRST_TEST_PRIORITY
         return TestChances(rows, probabilities, weights)
 
     def _has_table(self, state: LearnerState) -> bool:
-        return bool(self._max_share) and has_section(state, RegionTable)
+        return self._is_enabled and has_section(state, RegionTable)
 
     def _has_active_tests(self, state: LearnerState) -> bool:
         return self._has_table(state) and bool(

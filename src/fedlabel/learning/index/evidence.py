@@ -10,7 +10,7 @@ PURITIES = np.array([0.2, 0.55, 0.9])
 FIRST_PICK_COUNT, FOLLOW_UP_PICK_COUNT = 3.0, 9.0
 MIN_PROBABILITY = 0.003
 """A region that is less likely to hold a defect is not tested."""
-NAMING_PROBABILITY = 0.9
+_NAMING_PROBABILITY = 0.97
 _PURITY_PRIORS = np.array([0.3, 0.3, 0.4])
 _FOLLOW_UP_PROBABILITY = 0.2
 _ERROR_RATE = 0.02
@@ -35,15 +35,17 @@ def _compute_count_likelihoods(counts: np.ndarray, means: np.ndarray, std: float
 
 
 def compute_log_likelihoods(
-    pick_counts: np.ndarray, label_counts: np.ndarray, count_std: float
+    pick_counts: np.ndarray, label_counts: np.ndarray, count_std: float, has_normal_counts: bool
 ) -> np.ndarray:
-    """`label_counts` has a row for each region, with a noisy count for each defect class.
+    """`label_counts` has a row for each region, with a noisy count for each class.
 
     Far more labels than picks are an import, which is no random sample, and give no evidence.
     """
     means, counts = pick_counts[:, None, None], label_counts[..., None]
-    purities = np.append(_ERROR_RATE / label_counts.shape[1], PURITIES)
-    logs = _compute_count_likelihoods(counts, means * purities, count_std)
+    purities = np.append(_ERROR_RATE / (label_counts.shape[1] - 1), PURITIES)
+    logs = _compute_count_likelihoods(counts[:, 1:], means * purities, count_std)
+    if has_normal_counts:
+        logs += _compute_count_likelihoods(counts[:, :1], means * (1 - purities), count_std)
     max_counts = pick_counts + _MAX_EXCESS_STDS * np.sqrt(pick_counts + count_std**2)
     is_sample = label_counts.max(axis=1) < max_counts
     return np.asarray((logs[..., 1:] - logs[..., :1]) * is_sample[:, None, None])
@@ -56,14 +58,13 @@ def compute_posteriors(prior_odds: np.ndarray, log_likelihoods: np.ndarray) -> n
     return np.asarray(odds / (1 + odds.sum(axis=(1, 2), keepdims=True)))
 
 
-def compute_class_probabilities(posteriors: np.ndarray) -> np.ndarray:
-    """Return the probability that most of a region has each defect class."""
-    return np.asarray(posteriors[..., 1:].sum(axis=2))
+def estimate_named_purities(posteriors: np.ndarray) -> np.ndarray:
+    """Return each region's expected share of each defect class, or 0 unless that is certain."""
+    return np.asarray((posteriors @ PURITIES) * (posteriors.sum(axis=2) > _NAMING_PROBABILITY))
 
 
 def compute_priorities(posteriors: np.ndarray) -> np.ndarray:
-    """For an untested region, it is about its prior odds."""
-    return np.asarray(compute_class_probabilities(posteriors).sum(1) / _PURITY_PRIORS[1:].sum())
+    return np.asarray(posteriors.sum(axis=(1, 2)))
 
 
 def plan_picks(

@@ -11,8 +11,8 @@ from fedlabel.learning.rates import SMOOTHING_RATE
 from fedlabel.learning.training.statistics import MASS_GAIN, Statistics
 
 LABEL_COUNT = 30
-MAX_SIGNAL = 35.0
-"""A region is only the core of its class, so later labels must be able to outweigh it."""
+SIGNAL_RANGE = (15.0, 35.0)
+"""By purity. A region is not exactly its class, so later labels must be able to outweigh it."""
 
 
 def add_pseudo_labels(
@@ -21,8 +21,11 @@ def add_pseudo_labels(
     """Add `region` to its class's candidate. The next label sum decodes and confirms that."""
     is_target = (components.classes == region.class_index) & ~components.is_confirmed
     old, norm = statistics.positives, math.hypot(1, MASS_GAIN)
-    precisions = old.precisions + is_target * min(region.signal, MAX_SIGNAL) ** 2
-    shares = is_target * (1 - old.precisions / (precisions + 1e-9))
+    signal = min(region.signal, np.interp(region.purity, (0, 1), SIGNAL_RANGE).item())
+    # A candidate's precision also grows with sums that held only noise.
+    retained = old.precisions * np.where(is_target, components.confidences, 1)
+    precisions = retained + is_target * signal**2
+    shares = is_target * (1 - retained / (precisions + 1e-9))
     values = np.append(region.mean, MASS_GAIN)[:, None] / norm
     positives = replace(
         old,

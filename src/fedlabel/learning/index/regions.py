@@ -16,7 +16,7 @@ from fedlabel.learning.model.region_map import (
 )
 from fedlabel.learning.sections import join_rows, select_rows
 
-_TOP_PRIOR, _PRIOR_RANK = 0.06, 100
+_TOP_PRIOR, _PRIOR_RANK = 0.04, 300
 _CONTRAST_RANGE, _ISOLATION_RANGE = (0.4, 1.0), (0.6, 0.85)
 """A region's prior rises from 0 to its full value within these."""
 _RARITY_WEIGHT, _MAX_RANKED_SCORE = 0.4, 5.0

@@ -6,6 +6,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
+from fedlabel.learning.hyperparameters import Hyperparameters
 from fedlabel.learning.index import evidence, surveys
 from fedlabel.learning.index.regions import RegionTable
 from fedlabel.learning.index.surveys import Surveys
@@ -15,8 +16,10 @@ from fedlabel.learning.model.embedding import normalize_rows
 from fedlabel.learning.model.region_map import MAX_REGION_COUNT
 from fedlabel.learning.sections import join_rows, select_rows
 
-CLASS_LIMIT_SHARE = 0.6
-"""Tests may expect this share of a batch's limit for one class."""
+_CLASS_LIMIT_SHARE = 0.6
+"""Tests may take this share of the limit from a class that has a component."""
+_MAX_PICK_SHARE = 0.4
+"""Of a batch, for limited tests. Manual rounds have no class limit."""
 _PRIOR_NAMED_COUNT = 2.0
 
 
@@ -56,6 +59,7 @@ class NamedRegion(NamedTuple):
     class_index: int
     mean: np.ndarray
     signal: float
+    purity: float
 
 
 def _create_rows(added: Surveys, class_count: int) -> Tests:
@@ -142,26 +146,31 @@ def plan_tests(
     table: RegionTable,
     components: Components,
     context: RoundContext,
-    max_share: float,
+    parameters: Hyperparameters,
     pool_count: float,
 ) -> tuple[RegionTests, float]:
-    """Set the picks of the next draw. Also return the most that they expect of one class."""
+    """Set the picks of the next draw. Also return what they take from the class limit."""
     tests = _close_explained_regions(_record_draw(tests, context), components)
     rows, limits = tests.rows, context.pick_limits
     posteriors = _compute_posteriors(tests, table)
-    is_named = evidence.compute_class_probabilities(posteriors) > evidence.NAMING_PROBABILITY
-    posteriors *= (~is_named.any(axis=1) & (rows.drawn_counts == 0))[:, None, None]
+    is_named = evidence.estimate_named_purities(posteriors).any(axis=1)
+    posteriors *= (~is_named & (rows.drawn_counts == 0))[:, None, None]
     # The picks go to the strategy in proportion to the components that it has found by itself.
     found_count = max(tests.named_count, int(components.is_confirmed.sum()))
-    share = max_share * (tests.named_count + 1) / (found_count + 1)
-    counts = evidence.plan_picks(
-        posteriors,
-        normalize_rows(rows.surveys.means.astype(np.float64)),
-        share * limits.max_count,
-        CLASS_LIMIT_SHARE * limits.compute_exclusive_limit(limits.max_count),
-    )
+    share = (tests.named_count + 1) / (found_count + 1)
+    limit = limits.compute_exclusive_limit(limits.max_count)
+    if parameters.region_test_share:
+        max_count = share * parameters.region_test_share * limits.max_count
+        class_limit = _CLASS_LIMIT_SHARE * limit
+    else:
+        share *= min(parameters.limited_test_share, _CLASS_LIMIT_SHARE if found_count else 1)
+        max_count = class_limit = share * min(limit, _MAX_PICK_SHARE * limits.max_count)
+    directions = normalize_rows(rows.surveys.means.astype(np.float64))
+    counts = evidence.plan_picks(posteriors, directions, max_count, class_limit)
     tests = replace(tests, rows=replace(rows, planned_counts=counts), pool_count=pool_count)
-    return tests, float(np.max(counts @ (posteriors @ evidence.PURITIES)))
+    # Limited tests count as one class, because one site may hold all of their regions.
+    purities = posteriors @ evidence.PURITIES if parameters.region_test_share else 1 + 0 * counts
+    return tests, float(np.max(counts @ purities))
 
 
 def apply_label_counts(
@@ -170,6 +179,7 @@ def apply_label_counts(
     context: RoundContext,
     label_counts: np.ndarray,
     count_std: float,
+    has_normal_counts: bool,
 ) -> RegionTests:
     """`label_counts` has a row for each surveyed region. Picks planned in this round stay."""
     if context.assigned_estimate > tests.assigned_estimate:
@@ -178,7 +188,7 @@ def apply_label_counts(
     is_new = is_drawn & ~rows.log_likelihoods.any(axis=(1, 2))
     log_likelihoods = rows.log_likelihoods.copy()
     log_likelihoods[is_drawn] += evidence.compute_log_likelihoods(
-        rows.drawn_counts[is_drawn], label_counts[is_drawn], count_std
+        rows.drawn_counts[is_drawn], label_counts[is_drawn], count_std, has_normal_counts
     )
     return replace(
         tests,
@@ -193,12 +203,12 @@ def name_regions(
     """Close and return at most one region of each class. It may explain that class's others."""
     tests = _close_explained_regions(tests, components)
     found = tests.rows.surveys
-    probabilities = evidence.compute_class_probabilities(_compute_posteriors(tests, table))
-    signals = (probabilities > evidence.NAMING_PROBABILITY) * found.signals[:, None]
+    purities = evidence.estimate_named_purities(_compute_posteriors(tests, table))
+    signals = purities * found.signals[:, None]
     columns = np.flatnonzero(signals.any(axis=0))
     rows = [int(signals[:, column].argmax()) for column in columns]
     named = [
-        NamedRegion(1 + int(column), found.means[row], found.signals[row])
+        NamedRegion(1 + int(column), found.means[row], found.signals[row], purities[row, column])
         for row, column in zip(rows, columns, strict=True)
     ]
     tests = _close_regions(tests, found.regions[rows])

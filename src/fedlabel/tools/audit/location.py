@@ -120,8 +120,7 @@ def run_trial(options: WorldOptions, seed: int) -> Trial:
         while alliance.round_index < options.round_count and not alliance.has_diverged:
             for world in worlds:
                 world.upload_frames(alliance)
-            # The index is fitted in idle rounds.
-            if options.has_barrier and not options.region_test_share and alliance.is_round_idle():
+            if options.has_barrier and not options.has_index and alliance.is_round_idle():
                 alliance.work_period(has_new_picks=False)
             else:
                 alliance.run_period()

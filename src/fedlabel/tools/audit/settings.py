@@ -12,6 +12,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from fedlabel.core.federation import WEEKDAYS
+from fedlabel.learning.index.fitting import MIN_FIT_COUNT
 from fedlabel.storage.pool.hashing import hash_unit
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.tables.frames import FrameBatch
@@ -172,15 +173,20 @@ class WorldOptions:
         has_own_frames = self.camera_offset or setting.own_frames
         return setting.volumes[0] == setting.volumes[1] and not has_own_frames
 
+    @property
+    def has_index(self) -> bool:
+        """Whether the pool may suffice for a fit of the index, which needs the idle rounds."""
+        unit_count = self.frames_per_site * sum(SETTINGS[self.setting].volumes) / _VOLUME
+        return unit_count > 0.9 * MIN_FIT_COUNT
+
     def create_alliance(
         self, kind: type[_Alliance], seed: int, runner: asyncio.Runner
     ) -> _Alliance:
         setting, width = SETTINGS[self.setting], self.feature_count
         scenario = replace(setting.scenario, round_count=self.round_count, feature_count=width)
         scenario = add_ordinary_absences(scenario, seed) if setting.has_absences else scenario
-        options = SimulationOptions(
-            strategy=self.strategy, region_test_share=self.region_test_share
-        )
+        learner_options = (("region_test_share", self.region_test_share),)
+        options = SimulationOptions(strategy=self.strategy, learner_options=learner_options)
         federation = create_federation(scenario, options)
         members = (replace(item, frame_seconds=self.frame_seconds) for item in federation.members)
         federation = replace(federation, members=tuple(members))

@@ -26,8 +26,7 @@ class SimulationOptions:
     seed: int = 0
     """Seeds the experts' mistakes, and the noise of the in-process engine only."""
     strategy: str = "default"
-    region_test_share: float = 0.0
-    """The default learner's option."""
+    learner_options: tuple[tuple[str, float], ...] = ()
     allocation: Allocation = "global"
     privacy: PrivacySettings = DEFAULT_PRIVACY
     skips_idle_rounds: bool = False
@@ -38,9 +37,8 @@ class SimulationOptions:
 
     def create_federation_fields(self, scenario: Scenario) -> dict[str, Any]:
         """Return the fields of `Federation` that both engines share, apart from the data shape."""
-        share = self.region_test_share
         return {
-            "learner_options": {"region_test_share": share} if share else {},
+            "learner_options": dict(self.learner_options),
             "feature_names": scenario.feature_names,
             "daily_label_budget": scenario.daily_label_budget,
             "strategy": self.strategy,
