@@ -17,7 +17,7 @@ from fedlabel.learning.model.region_map import MAX_REGION_COUNT
 from fedlabel.learning.sections import join_rows, select_rows
 
 _CLASS_LIMIT_SHARE = 0.6
-"""Tests may take this share of the limit from a class that has a component."""
+"""With `region_test_share`, tests may expect this share of the limit of one class."""
 _MAX_PICK_SHARE = 0.4
 """Of a batch, for limited tests. Manual rounds have no class limit."""
 _PRIOR_NAMED_COUNT = 2.0
@@ -163,7 +163,7 @@ def plan_tests(
         max_count = share * parameters.region_test_share * limits.max_count
         class_limit = _CLASS_LIMIT_SHARE * limit
     else:
-        share *= min(parameters.limited_test_share, _CLASS_LIMIT_SHARE if found_count else 1)
+        share *= parameters.limited_test_share
         max_count = class_limit = share * min(limit, _MAX_PICK_SHARE * limits.max_count)
     directions = normalize_rows(rows.surveys.means.astype(np.float64))
     counts = evidence.plan_picks(posteriors, directions, max_count, class_limit)
