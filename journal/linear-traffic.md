@@ -78,6 +78,9 @@ No request was repeated. Between two exchanges the coordinator needed about 5 ms
 The sites of this benchmark compute one after another, so **the round time at 100 sites is not measured**. Heartbeats are now the largest cost: 260 MB
 in 30 minutes from each coordinator. Their period is the latency of a request for the latest model version, so I left it.
 
+With real sites, three cores carried 12 of them: 89 nodes, 128 features and no holds. Three sums of the first round had verifiers, the standby
+completed no exchange, and all picks matched a second scan. Its rounds of 11 to 13 s measure only the saturated cores. With 16 sites a store timed out.
+
 ## The standby
 
 The driver rewrites one key every 0.25 s, and the standby reads it with the round and the log's head in one request. It takes over after 1 s without a
