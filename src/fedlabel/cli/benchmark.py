@@ -56,6 +56,11 @@ _SETTINGS_OPTIONS: OptionTable = {
         bool,
         "The delays that hide each site's workload.",
     ),
+    "--daily-batches": (
+        "has_daily_batches",
+        bool,
+        "Time the large batches of teams that are not on call, with one round a day.",
+    ),
     "--gap-seconds": (
         "gap_seconds",
         FiniteFloatRange(0.6, 60),

@@ -7,8 +7,9 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import numpy as np
+from msgspec.structs import replace
 
-from fedlabel.core.federation import TimingSettings
+from fedlabel.core.federation import SECONDS_PER_DAY, TimingSettings
 from fedlabel.operations.cluster.local import ClusterSpec, LocalCluster, SiteSpec
 from fedlabel.storage.node.clock import ClockSetting
 from fedlabel.storage.node.config import Role
@@ -22,6 +23,8 @@ from fedlabel.tools.faults.proxy import Rule
 
 _FRAMES_PER_WORKER = 11_000_000
 _EXPERT_COUNT_RANGE = 8, 26
+_RATION = 17
+"""The labels of one expert in a day, unless the team is on call."""
 
 
 @dataclass(frozen=True)
@@ -34,6 +37,8 @@ class BenchmarkSettings:
     """One in this many timed rounds loses a node of the next of `kill_roles`."""
     workers_per_site: int | None = None
     has_reply_delays: bool = True
+    has_daily_batches: bool = False
+    """No team is on call. Each round then starts a day, and trains on a batch with fillers."""
     gap_seconds: float = 1.5
     """The real time from the last upload until a round can start, in which sites prefetch."""
     changes_encoder: bool = False
@@ -47,9 +52,13 @@ class BenchmarkSettings:
     directory: Path | None = None
     cache_directory: Path | None = None
 
+    @property
+    def round_seconds(self) -> int:
+        return SECONDS_PER_DAY if self.has_daily_batches else ROUND_SECONDS
+
     def get_round_time(self, index: int) -> int:
         """A later start than midnight would give the first batches fillers."""
-        return MIDNIGHT + index * ROUND_SECONDS
+        return MIDNIGHT + index * self.round_seconds
 
 
 def _create_site(workload: Workload, settings: BenchmarkSettings, index: int) -> SiteSpec:
@@ -59,14 +68,18 @@ def _create_site(workload: Workload, settings: BenchmarkSettings, index: int) ->
     worker_count = settings.workers_per_site or max(2, round(frame_count / frames_per_worker))
     expert_count = round(float(np.interp(frame_count, (0, frame_counts[0]), _EXPERT_COUNT_RANGE)))
     calendar = create_calendar(expert_count, frame_count)
+    if settings.has_daily_batches:
+        calendar = replace(
+            calendar, hourly_label_capacity=None, daily_label_capacity=_RATION * expert_count
+        )
     return SiteSpec(f"site_{index}", worker_count, expert_count, calendar)
 
 
 def _create_spec(workload: Workload, settings: BenchmarkSettings) -> ClusterSpec:
     sites = [_create_site(workload, settings, index) for index in range(workload.site_count)]
-    timing = TimingSettings()
+    timing = TimingSettings(settings.round_seconds)
     if not settings.has_reply_delays:
-        timing = TimingSettings(pool_reply_seconds=0, step_reply_seconds=0)
+        timing = replace(timing, pool_reply_seconds=0, step_reply_seconds=0)
     return ClusterSpec(CLASSES, workload.feature_count, sites, {"timing": timing})
 
 
