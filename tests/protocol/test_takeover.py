@@ -8,6 +8,8 @@ import pytest
 from fedlabel.core.mechanisms.sums import LabelQuery
 from fedlabel.errors import UnavailableError
 from fedlabel.services.coordinator.driver import RoundDriver
+from fedlabel.services.coordinator.takeover import RoundWatcher, send_heartbeats
+from fedlabel.storage.store.memory import MemoryStore
 from fedlabel.tools.faults.schedules.virtual_time import VirtualTimeLoop
 from tests.support.protocol import create_alliance, has_query
 
@@ -90,3 +92,19 @@ def test_standby_takes_over_within_two_seconds(arguments):
 
 def test_standby_takes_over_after_the_reply_timeout():
     assert SLOW_SECONDS < run_with_standby(hang_site)[0] < 75
+
+
+def test_standby_prefers_the_servers_that_the_primary_calls():
+    async def follow_heartbeats():
+        store, servers = MemoryStore(), {"a": "a-server-0"}
+        heartbeats = asyncio.create_task(send_heartbeats(store, lambda: True, {"a": "a-server-1"}))
+        await asyncio.sleep(1)
+        heartbeats.cancel()
+        await (watcher := RoundWatcher(store, servers)).detect_stall()
+        assert servers == {"a": "a-server-1"}
+        servers["a"] = "a-server-0"  # A failover after the takeover.
+        await watcher.detect_stall()
+        assert servers == {"a": "a-server-0"}
+
+    with asyncio.Runner(loop_factory=VirtualTimeLoop) as runner:
+        runner.run(follow_heartbeats())

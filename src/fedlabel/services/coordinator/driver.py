@@ -116,7 +116,10 @@ class RoundDriver:
         link: SiteLink,
         refine_reasons: Callable[[Mapping[str, str]], dict[str, str]] = dict,
         run_blocking: Callable[[Callable[[], Proposal]], Awaitable[Proposal]] = run_inline,
+        preferred_servers: dict[str, str] | None = None,
     ) -> None:
+        """`preferred_servers` is the link's own table, which both coordinators keep equal."""
+        self._preferred_servers = {} if preferred_servers is None else preferred_servers
         self.log = open_alliance_log(store)
         self._latest_state = CoalescedRead(self.log.refresh)
         self._refine_reasons = refine_reasons
@@ -155,7 +158,7 @@ class RoundDriver:
 
     async def serve(self) -> None:
         """Drive rounds when woken, and take over any round that has stalled."""
-        watcher = RoundWatcher(self._store)
+        watcher = RoundWatcher(self._store, self._preferred_servers)
         while True:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(IDLE_POLL_SECONDS if watcher.is_idle else POLL_SECONDS):
@@ -272,7 +275,9 @@ class RoundDriver:
             return True
         stored, state = position
         proposal, self._reply_deadline = None, math.inf
-        heartbeats = asyncio.create_task(send_heartbeats(self._store, self._is_healthy))
+        heartbeats = asyncio.create_task(
+            send_heartbeats(self._store, self._is_healthy, self._preferred_servers)
+        )
         try:
             while stored.current.summary.state == "running":
                 try:

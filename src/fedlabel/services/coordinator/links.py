@@ -162,7 +162,7 @@ class WebSocketSiteLink:
         self._ping_content = _PingContent(-1, (), {})
         self._last_request: tuple[Request, msgspec.Raw] | None = None
         """With its encoding, which all sites and retries of an exchange share."""
-        self._preferred_servers: dict[str, str] = {}
+        self.preferred_servers: dict[str, str] = {}
 
     def create_application(self) -> web.Application:
         """Return the application for the mutual TLS port."""
@@ -248,7 +248,7 @@ class WebSocketSiteLink:
             )
             others = self._rank_connections(connection.site_name, [connection])
             connection = others[0] if others else connection
-        self._preferred_servers[connection.site_name] = connection.server_name
+        self.preferred_servers[connection.site_name] = connection.server_name
 
     def _is_server_connected(self, excluded: _Connection) -> bool:
         others = self._rank_connections(excluded.site_name, [excluded])
@@ -258,7 +258,7 @@ class WebSocketSiteLink:
         self, site_name: str, excluded: Collection[_Connection] = ()
     ) -> list[_Connection]:
         """Return a site's connections, best first. Ties break alike at every coordinator."""
-        preferred = self._preferred_servers.get(site_name)
+        preferred = self.preferred_servers.get(site_name)
         return sorted(
             (item for item in self._connections[site_name] if item not in excluded),
             key=lambda item: (

@@ -56,7 +56,12 @@ class _Coordinator:
         if transcript is not None:
             link = RecordingLink(link, lambda line: transcript.write(line + "\n"))
         self._driver: RoundDriver = RoundDriver(
-            get_federation, store, link, self._link.refine_reasons, asyncio.to_thread
+            get_federation,
+            store,
+            link,
+            self._link.refine_reasons,
+            asyncio.to_thread,
+            self._link.preferred_servers,
         )
         self._scheduler: Scheduler = Scheduler(get_federation, rounds, clock, self._driver.wake)
         api = CoordinatorApi(
