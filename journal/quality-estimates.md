@@ -54,7 +54,8 @@ Packs that are newer than every label are left out. Otherwise a new camera's ala
 A defect label on a low score is an error, or a defect that the model has not learned. Both are independent of the score, so no statistic separates them.
 The lower bound of recall takes all for defects, and the upper bound takes them for errors. A fitted error floor would give a narrow interval, and
 would report a half-learned class as learned, so it was rejected by argument. So was a declared error rate: the sampling noise of 2,000 labels is
-as large as the floor. The price is that recall seldom has an estimate. Only more labels, or corrected ones, narrow it.
+as large as the floor. The price is that recall seldom has an estimate. Only more labels, or corrected ones, narrow it:
+at the largest site after 12 days, the median bounds for any defect were 0.20 to 0.95 with 2% errors (12 runs), and 0.46 to 0.92 without (3 runs).
 
 A class's recall counts only alarms that name it. With any alarm, the strata of all other classes widened its interval, and it could never
 say that an unlearned class has none.
@@ -62,7 +63,8 @@ say that an unlearned class has none.
 ## The score before the draw
 
 It is recorded and listed, but no figure uses it. Versions differ in calibration, so such scores describe past versions, and cannot show that the latest
-one is spoiled. The risk of the current scores is that a version has seen the labels. The benchmark measures that on packs that were never uploaded.
+one is spoiled. The risk of the current scores is that a version has seen the labels. On packs that were never uploaded, the false alarms
+exceeded the upper bound in 9% of the checks, against 1% on the pool and a nominal 5%. That includes the sampling noise of their truth.
 
 ## The warning of a drop
 
@@ -80,5 +82,5 @@ The one warning was right for a single class. The former warning on AP found 57 
 
 A key for each draw would need its own merge in a restore, and its own rewrite in an erasure. The probability is instead a field of the drawn `Frame`.
 
-The model of a site's labels alone memorizes them, so three folds each score the packs of another. That takes about 3 s a fold with 2,000 labels,
-so it is fitted only on request.
+The model of a site's labels alone memorizes them, so three folds each score the packs of another. With 6,000 labels and 600,000 frames of 384 features, an estimate
+takes 3 CPU seconds without it and 34 with it, so it is fitted only on request.
