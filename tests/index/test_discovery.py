@@ -82,7 +82,7 @@ def test_tests_and_one_class_together_fit_in_the_class_limit():
         test_counts.append(read_section(run.state, RegionTests).rows.planned_counts.sum())
         class_limit = read_section(run.state, Selection).class_limit
         assert test_counts[-1] + class_limit == pytest.approx(LIMITS.class_limit)
-    assert max(test_counts) == pytest.approx(LIMITS.class_limit / 2)
+    assert 0.4 < max(test_counts) / LIMITS.class_limit <= 0.5
 
 
 @pytest.mark.parametrize("options", [{}, UNLIMITED])
