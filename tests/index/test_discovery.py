@@ -90,7 +90,7 @@ def test_index_keeps_the_contract_of_a_learner(monkeypatch, options):
     run = start_run(PerturbedRun, learner_options=options)
     names = check_row_independence(monkeypatch, run)
     run_idle_rounds(run)
-    for _ in range(4):
+    for _ in range(6):
         run.run_round(LIMITS)
         assert all(query in run.round_steps[0] for query in list_index_queries(run))
     assert {"index_cells", "index_leaves", "index_survey", "tested_labels", "picks"} <= names
