@@ -75,7 +75,7 @@ def queue_frames(cluster, site_name, frame_ids, **frame_fields):
 async def write_label_history(store, label_count, features):
     """Add published labels, each with the three events and pages of a pick that an expert answered.
 
-    No server may be running.
+    No server may append meanwhile.
     """
     await create_head(store)
     for start in range(0, label_count, 1000):
