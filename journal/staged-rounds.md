@@ -16,7 +16,7 @@ A round over 360M frames took 27 s, and 51 s once a site had doubled its holds. 
 
 The barrier counts a slot as finished `frame_seconds` after its turn, so its value at the tick is known 15 s earlier. The pool's sums never
 depended on the round's label sum. So nothing is lost by running them first: every answer until the tick still enters the version.
-The price is that imports and corrections wait for up to 18 s in a round that trains, and that uploads join a day's pool until 23:59:40.
+The price is that corrections wait for up to 15 s in a round that trains, and imports until its end, and that uploads join a day's pool until 23:59:40.
 
 ## What each step after the tick may do
 

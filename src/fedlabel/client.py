@@ -17,6 +17,8 @@ JsonObject = dict[str, Any]
 Source = str | Path | bytes
 """The path or the content of a Parquet or CSV file."""
 
+_CORRECTION_SECONDS = 20.0
+"""A correction waits while a round leads up to its tick."""
 _IMPORT_SECONDS = 240.0
 """The time of an import follows its rows, and a small file can have the maximum of 50,000."""
 _LONG_POLL_SECONDS = 2.0
@@ -155,7 +157,7 @@ class Client:
     def correct_label(self, assignment_id: str, label: str) -> JsonObject:
         """Replace any answer by a class name. The former answer stays in the history."""
         path = f"/v1/labels/{quote(assignment_id, safe='')}/corrections"
-        return self._call("POST", path, {"label": label})
+        return self._call("POST", path, {"label": label}, _CORRECTION_SECONDS)
 
     def get_assignment(self, assignment_id: str) -> JsonObject:
         """Return an assignment with its features and the history of its label."""

@@ -1,7 +1,5 @@
 """The estimates against the truth, on a pool whose labels were drawn unevenly, and partly wrong."""
 
-from types import SimpleNamespace
-
 import numpy as np
 import pytest
 
@@ -14,7 +12,7 @@ from fedlabel.learning.evaluation.strata import PackSample
 from fedlabel.learning.model.classifier import predict_probabilities
 from fedlabel.learning.model.decisions import predict_classes
 from fedlabel.services.protocol.models import ModelRegistry
-from fedlabel.services.site.evaluation import pool_sample, quality, schedule
+from fedlabel.services.site.evaluation import pool_sample, quality
 from fedlabel.services.site.evaluation.schedule import compute_delay_seconds
 from fedlabel.services.site.labels.events import Assignment
 from fedlabel.storage.pool.hashing import hash_unit
@@ -183,30 +181,3 @@ def test_no_evaluation_starts_shortly_before_or_during_a_scheduled_round():
     assert delayed[0] < 1800 - 1.5 * timing.lead_seconds and len(delayed) < 100
     assert {now + delays[now] for now in delayed} == {1805}
     assert compute_delay_seconds(TimingSettings(manual_rounds=True), 1800) == 0
-
-
-@pytest.mark.parametrize(
-    ("start_time", "round_end_time", "expected_time"),
-    [
-        (1790, 1801, 1805),
-        (1790, 1820, 1820),
-        (1810, 1820, 1820),
-        (1790, 9000, 1875),
-        (1900, 9000, 1900),
-    ],
-)
-async def test_an_evaluation_waits_for_a_long_round_but_not_for_a_stalled_one(
-    monkeypatch, start_time, round_end_time, expected_time
-):
-    times = [start_time]
-
-    async def sleep(seconds):
-        times.append(times[-1] + seconds)
-
-    async def refresh():
-        return SimpleNamespace(public=SimpleNamespace(round=times[-1] < round_end_time or None))
-
-    monkeypatch.setattr(schedule, "asyncio", SimpleNamespace(sleep=sleep))
-    log = SimpleNamespace(refresh=refresh)
-    await schedule.wait_for_round_end(TimingSettings(), lambda: times[-1], log)
-    assert times[-1] == expected_time

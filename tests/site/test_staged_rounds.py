@@ -15,6 +15,7 @@ from fedlabel.core.mechanisms.sums import HistogramQuery, LabelQuery, TailQuery
 from fedlabel.errors import UnavailableError
 from fedlabel.services.coordinator.scheduler import Scheduler
 from fedlabel.services.site import label_sums
+from fedlabel.services.site.evaluation.schedule import wait_for_round_end
 from fedlabel.services.site.labels.events import format_assignment_id
 from fedlabel.services.site.labels.tombstones import write_tombstones
 from fedlabel.storage.node.resources import CpuMonitor
@@ -169,6 +170,50 @@ def test_import_is_acknowledged_before_the_tick_only_if_that_version_includes_it
         assert (stored.first_model_version is not None) == is_included
 
     run(check_round())
+
+
+@pytest.mark.parametrize(
+    ("start_seconds", "delay_seconds", "expected_range"),
+    [
+        (-10, 0, (5, 5.1)),
+        (-10, 20, (20, 25)),
+        (10, 20, (20, 25)),
+        (-10, 9000, (37.5, 38)),
+        (100, 9000, (100, 100.1)),
+    ],
+)
+def test_evaluation_waits_for_a_long_round_but_not_for_a_stalled_one(
+    run, start_seconds, delay_seconds, expected_range
+):
+    async def measure_wait():
+        alliance = await create_staged_alliance()
+        tick = alliance.next_tick
+
+        async def intercept(site, request):
+            await asyncio.sleep(delay_seconds * has_query(request, DrawQuery))
+            return await site.participant.handle(request)
+
+        alliance.intercept = intercept
+        round_task = asyncio.create_task(alliance.run_scheduled_round())
+        await asyncio.sleep(0)
+        await alliance.sleep_until(tick + start_seconds)
+        await wait_for_round_end(TIMING, lambda: alliance.time, alliance.sites["a"].participant)
+        round_task.cancel()
+        return alliance.time - tick
+
+    assert expected_range[0] - 0.001 <= run(measure_wait()) <= expected_range[1]
+
+
+def test_correction_waits_only_until_the_tick(run):
+    async def measure_wait():
+        alliance = await create_staged_alliance()
+        tick, round_task = alliance.next_tick, asyncio.create_task(alliance.run_scheduled_round())
+        await asyncio.sleep(5)
+        await alliance.sites["a"].participant.wait_for_punctual_round(until_tick=True)
+        round_task.cancel()
+        return alliance.time - tick
+
+    assert 0 <= run(measure_wait()) < 0.25
 
 
 @pytest.mark.parametrize("failure_seconds", [-8, -0.05, 0.1, 0.3, 0.6, 0.9])

@@ -12,7 +12,7 @@ from fedlabel.core.messages import SyncRequest
 from fedlabel.errors import EarlyClaimError, UnavailableError
 from fedlabel.learning.calendars import compute_slack_seconds, get_frame_seconds
 from tests.site.test_staged_rounds import TIMING, create_staged_alliance, get_progress, run
-from tests.support.protocol import has_query
+from tests.support.protocol import has_query, import_units
 
 __all__ = ["run"]
 
@@ -150,5 +150,22 @@ def test_every_reply_and_its_retries_at_both_servers_are_held_alike(run):
         rows = list(zip(*seconds.values(), strict=True))
         assert len(rows) >= 15 and min(map(min, rows)) >= TIMING.step_reply_seconds
         assert max(max(row) / min(row) for row in rows) < 1.06
+
+    run(check_round())
+
+
+def test_paused_imports_and_erasures_do_not_resume_during_a_round_with_several_label_sums(run):
+    """Their load overruns the short holds of that round's draw and commit."""
+
+    async def check_round():
+        alliance = await create_staged_alliance()
+        site, tick = alliance.sites["a"], alliance.next_tick
+        await import_units(alliance.sites["b"], range(1, 501))
+        round_task = asyncio.create_task(alliance.run_scheduled_round())
+        await asyncio.sleep(0)
+        await alliance.sleep_until(tick - 10)
+        await site.participant.wait_for_punctual_round()
+        resume_seconds = alliance.time - tick
+        assert resume_seconds >= await round_task
 
     run(check_round())

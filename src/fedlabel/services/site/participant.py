@@ -197,9 +197,9 @@ class Participant:
         state, versions = await self.log.refresh(), get_versions(self._get_federation())
         return await read_status(self._store, state, self._clock(), versions, self._last_refusal)
 
-    async def wait_for_punctual_round(self) -> None:
+    async def wait_for_punctual_round(self, until_tick: bool = False) -> None:
         timing = self._get_federation().timing
-        await wait_for_punctual_round(self._store, self.log, timing, self._clock)
+        await wait_for_punctual_round(self._store, self.log, timing, self._clock, until_tick)
 
     def _get_admission_period(self, timing: TimingSettings, time: float) -> int:
         return timing.get_admission_period(self.log.state.public.get_round_time(time))

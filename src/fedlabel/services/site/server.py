@@ -104,7 +104,7 @@ async def run_site_server(config: NodeConfig) -> None:
                 store,
                 pool,
                 lambda: get_federation().classes,
-                lambda: wait_for_round_end(get_federation().timing, clock, participant.log),
+                lambda: wait_for_round_end(get_federation().timing, clock, participant),
             ),
             Eraser(config, store, pool.eraser),
         )

@@ -16,6 +16,8 @@ from fedlabel.storage.store.interface import Store
 from fedlabel.storage.store.log import ReplicatedLog
 
 _CLOSING_SECONDS = 3
+_MAX_ROUND_LEADS = 2.5
+"""A round that is open for more multiples of `lead_seconds` after its tick has stalled."""
 _POLL_SECONDS = 0.2
 
 
@@ -47,13 +49,19 @@ def compute_staging_seconds(
 
 
 async def wait_for_punctual_round(
-    store: Store, log: ReplicatedLog[SiteState, SiteRecord], timing: TimingSettings, clock: Clock
+    store: Store,
+    log: ReplicatedLog[SiteState, SiteRecord],
+    timing: TimingSettings,
+    clock: Clock,
+    until_tick: bool = False,
 ) -> None:
-    """Wait while a round leads up to its tick, and briefly after the tick.
+    """Wait while a round runs near its tick, whose replies the caller's load would delay.
 
-    Imports and corrections call it, so that each one acknowledged before a tick enters that round.
+    So each label that is acknowledged before a tick also enters that round.
     """
-    pause_seconds = timing.max_lead_seconds + get_closing_seconds(timing)
+    pause_seconds = timing.max_lead_seconds + _MAX_ROUND_LEADS * timing.lead_seconds * (
+        not until_tick
+    )
     with contextlib.suppress(TimeoutError):
         async with asyncio.timeout(pause_seconds):
             while (clock() + timing.max_lead_seconds) % timing.round_seconds < pause_seconds:

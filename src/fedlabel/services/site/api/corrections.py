@@ -98,7 +98,7 @@ class CorrectionApi(SiteApi):
     ) -> CorrectionResult:
         """Replace any answer by a class, and keep the former answer. A repeat changes nothing."""
         services = self._services
-        await services.participant.wait_for_punctual_round()
+        await services.participant.wait_for_punctual_round(until_tick=True)
         federation = services.get_federation()
         label = federation.get_class_index(body.label)
         correction = Correction(assignment_id, label, account.name, services.clock())

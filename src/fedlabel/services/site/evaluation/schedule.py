@@ -3,14 +3,10 @@
 import asyncio
 
 from fedlabel.core.federation import TimingSettings
-from fedlabel.services.site.records import SiteRecord
-from fedlabel.services.site.state import SiteState
+from fedlabel.services.site.participant import Participant
 from fedlabel.storage.node.clock import Clock
-from fedlabel.storage.store.log import ReplicatedLog
 
 _SECONDS_AFTER_TICK = 5
-_MAX_ROUND_SECONDS = 75
-"""From its tick. A round that is open for longer has stalled, and must not block evaluations."""
 
 
 def compute_delay_seconds(timing: TimingSettings, now: float) -> float:
@@ -21,12 +17,8 @@ def compute_delay_seconds(timing: TimingSettings, now: float) -> float:
 
 
 async def wait_for_round_end(
-    timing: TimingSettings, clock: Clock, log: ReplicatedLog[SiteState, SiteRecord]
+    timing: TimingSettings, clock: Clock, participant: Participant
 ) -> None:
     """Return at once unless a scheduled round with holds is near or running."""
     await asyncio.sleep(compute_delay_seconds(timing, clock()))
-    max_seconds = min(_MAX_ROUND_SECONDS, timing.round_seconds // 2) * timing.has_planned_holds
-    for _ in range(round(max_seconds - clock() % timing.round_seconds)):
-        if (await log.refresh()).public.round is None:
-            return
-        await asyncio.sleep(1)
+    await participant.wait_for_punctual_round()
