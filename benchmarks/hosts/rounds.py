@@ -26,9 +26,9 @@ from fedlabel.tools.benchmark.schedule import MIDNIGHT, ROUND_SECONDS, RoundSche
 from fedlabel.tools.benchmark.verification import SiteVerifier
 from fedlabel.tools.faults.history import HistoryFile, RoundRead
 
-PERIOD_SECONDS = 28
+PERIOD_SECONDS = 50
 """The real time between two ticks. All hosts use the same ticks, because sites wait for them."""
-FIRST_PERIOD_SECONDS = 120
+FIRST_PERIOD_SECONDS = 150
 FAST_FORWARD_SECONDS = 3.0
 CLOCK_STEP_SECONDS = 15
 
@@ -50,7 +50,7 @@ def advance_clock(cluster, host, start_time, round_index):
     """Skip the period before a round, and then run the clock at real speed."""
     names = [name for name, config in cluster.configs.items() if config.host == host]
     tick, now = MIDNIGHT + round_index * ROUND_SECONDS, time.time()
-    steps = range(tick - ROUND_SECONDS + 150, tick - 120, CLOCK_STEP_SECONDS)
+    steps = range(tick - ROUND_SECONDS + 150, tick - 150, CLOCK_STEP_SECONDS)
     for step, offset in zip(steps, np.linspace(0, FAST_FORWARD_SECONDS, len(steps)), strict=True):
         sleep_until(now + offset)
         cluster.set_clock(ClockSetting(step), names)

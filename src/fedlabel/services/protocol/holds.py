@@ -34,7 +34,7 @@ _LABEL_RECORD_SECONDS = 0.08
 """For computing and for storing the accounts and charges of a full label file."""
 _FRAME_READ_SECONDS = 0.1
 """For the frames of a draw."""
-_OUTPUT_SECONDS = 0.08
+_OUTPUT_SECONDS = 0.13
 """For the slots and the model that a commit writes before its record."""
 _COHORT_SECONDS = 0.25
 _TAIL_SECONDS = 0.6

@@ -14,6 +14,7 @@ from fedlabel.storage.node.config import Role
 _STATUS_DELAY_SECONDS = 2.5
 """A site server prefetches within a second, and a later heartbeat reports the backlog."""
 _POLL_SECONDS = 0.5
+_IDLE_CPU_PERCENT = 25
 _IDLE_TIMEOUT_SECONDS = 1800.0
 
 
@@ -69,3 +70,19 @@ def wait_for_idle_workers(cluster: LocalCluster) -> None:
                 if time.monotonic() > deadline:
                     raise FedlabelError(f"{name} is still busy after {_IDLE_TIMEOUT_SECONDS:g} s")
                 time.sleep(_POLL_SECONDS)
+
+
+def wait_for_prefetches(cluster: LocalCluster) -> None:
+    """Return once no site server or worker is computing, as after a real period between rounds."""
+    deadline, roles = time.monotonic() + _IDLE_TIMEOUT_SECONDS, (Role.SITE_SERVER, Role.WORKER)
+    processes = [process for role, process in _iterate_processes(cluster) if role in roles]
+    time.sleep(_STATUS_DELAY_SECONDS)
+    while time.monotonic() < deadline:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            for process in processes:
+                process.cpu_percent()
+            time.sleep(_POLL_SECONDS)
+            if max(process.cpu_percent() for process in processes) < _IDLE_CPU_PERCENT:
+                return
+        processes = [process for process in processes if process.is_running()]
+    raise FedlabelError(f"the sites are still busy after {_IDLE_TIMEOUT_SECONDS:g} s")

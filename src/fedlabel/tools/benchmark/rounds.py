@@ -12,6 +12,8 @@ import numpy as np
 
 from fedlabel.errors import FedlabelError
 from fedlabel.operations.cluster.local import LocalCluster
+from fedlabel.services.site.prefetch import REFRESH_LEAD_SECONDS
+from fedlabel.storage.node.clock import ClockSetting
 from fedlabel.storage.node.config import Role
 from fedlabel.storage.node.resources import count_usable_cpus
 from fedlabel.storage.store.interface import Store
@@ -119,6 +121,9 @@ class _RoundRunner:
         """Time a round, and label and check its picks."""
         index, schedule, settings = len(self._rounds), self._schedule, self._settings
         tick_time = settings.get_round_time(index)
+        if index and settings.has_reply_delays:
+            self._cluster.set_clock(ClockSetting(tick_time - REFRESH_LEAD_SECONDS))
+            await asyncio.to_thread(resources.wait_for_prefetches, self._cluster)
         start_time = schedule.approach_tick(tick_time, settings.gap_seconds)
         await asyncio.sleep(start_time - time.time())
         background_cpu_seconds = self._cpu_timer.read_interval()
