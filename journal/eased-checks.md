@@ -81,3 +81,12 @@ fails if the endpoint ignores an inexact search, or if a full scan without answe
 refused connection for only 30 s. The test now waits for the coordinator's first reply, and fails at once on any other error.
 In a later run, the import guard refused the test's 20 true labels as swapped classes. The test's simulated experts label every
 frame "normal", so its model's ranking of defects is noise. That import now has `--confirm`. The guard was not changed.
+
+## Checks that were eased with slots
+
+| Change | Verdict |
+|---|---|
+| The endurance test's floor fell from 1,700 to 1,200 labels. | Kept. The plan is 1,368 picks and the test's day had 1,351, so the floor is 88% of what blanks allow. |
+| The round benchmark needed picks in only 20 of 26 rounds. | All 26 again. |
+| The checker's test of a second wait became one of a unit that is drawn twice. | Kept. The barrier has no noise, and a draw is the only charge to that budget. |
+| Its test that a cancellation exempts only its own batch was deleted. | A cancellation now exempts nothing, and a new test requires that of every trained label. |

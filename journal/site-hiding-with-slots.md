@@ -58,7 +58,8 @@ holds the class, so both keep the same ones. That takes 15% of a pick's noise bu
 What remains: if the group is only partly pure, a large site also holds more of its other units, and so keeps about 3 fewer labels of the class.
 With a limit of 1.6 times the class limit, the audit showed that as ρ = 6 and 0.9 in two of seven seeds. It ignores that the limit's own noise of 5 units hides such a
 difference, so by argument the true ρ of such a batch is about 3²/(2 × 5²) = 0.2. Ranking a group by score did not help, since the other units score as high.
-The limit is now twice the class limit, which is all that the smallest site's slots hold, so it binds less often. The floor of slots for twice the limit therefore stays.
+The limit is now twice the class limit, which is all that the smallest site's slots hold, so it binds less often. Eight seeds then gave
+ρ = 0.007, 0, 0.25, 0.11, 0.94, 0.02, 0 and 0 after 5 days. The floor of slots for twice the limit therefore stays.
 
 ## Slow defects
 
@@ -72,9 +73,11 @@ The signal below is the sum over 30 days of the squared difference between the w
 | The same, and the last slots wait for an expert who is behind | 0 | 0 |
 | A secret delay of the barrier, with σ = 10 minutes | Rejected by argument: ρ = 0.03 for each batch that the holder finishes last | |
 
-The exact option makes a colleague wait for a frame that is there, lets a forgotten frame block slots, and must read the open claims in every claim. The schedule alone is at chance.
+The exact option makes a colleague wait for a frame that is there, lets a forgotten frame block slots, and must read the open claims in every claim. With the schedule alone, the observer was right in 54% of 60 trials,
+and in 47% of 100 with absences. The mean log-likelihood ratio of the first was 0.08 ± 0.04, so a small signal may remain.
 Its price is 10 minutes for each batch. On call, the slack must fit in the round: 3 minutes lower a round's slots from 36 to 34,
-which matters only with few common hours. With four, the planned use of the budget fell from over 35% to 31%.
+which matters only with few common hours. With four, the planned use of the budget fell from over 35% to 31%. With eight, 92% of the rounds pick and publish instead of 94%,
+and 50% of the budget is used instead of 53%.
 
 ## Limits that remain
 

@@ -99,11 +99,5 @@ Each figure is a median of five seeds, except sittings and on call before slots,
 
 Before slots, a forgotten frame or half a team's absence stopped new models for 9 working days. The longest gap is now 1.1.
 
-Still open:
-
-- On call, blanks and the day's margin leave 47% of the budget unused, and absences cut the rounds that pick and publish from 94% to 78%.
-- `heating` loses 0.05 with ordinary absences.
-- With pools of 10:1 and fillers, the location audit's ρ is above its goal, because the learner exceeds its class limit.
-- A site with fewer than about 23 candidates discards all of them.
-- There is no reserve batch, so a closed or late site leaves the others without frames.
-- The timing audit has not run on slots with the default holds.
+[Site hiding](site-hiding-with-slots.md) has the later changes to the fillers and the barrier, and the limits that remain.
+There is [no reserve batch](reserve-batch.md).
