@@ -14,3 +14,12 @@ the common shift may still upload once a night, and a defect in the noon cohort 
 
 A histogram spends in proportion to the time since the last one, and only rounds that draw open one. So rationed teams pay nothing more. Teams on call
 pay for one more search among the outliers with each admission, which is 2% of the most novel units' tail budget. The attribution audit was not run with this setting.
+
+Four days in process, with 80,000 units, three uploads a day and two seeds:
+
+| Staffing | `admission_hours` | Hours from an upload at 08:00 to its first pick | Lines of the transcript | Statistics spent, ρ | AP |
+|---|---|--:|--:|--:|--:|
+| Rationed | Unset | 24 to 27 | 8,110 | 0.114 | 0.67, 0.59 |
+| Rationed | 2 | 3 to 6.5 | 8,330 | 0.114 | 0.54, 0.67 |
+| On call | Unset | 23 | 7,390 | 0.115 | 0.61, 0.60 |
+| On call | 2 | 2 | 7,800 | 0.115 | 0.63, 0.63 |

@@ -28,3 +28,9 @@ It was read after each round of the shift, and compared with the next model. All
 
 No model came before its forecast, so an expert who comes back at the announced time delays nothing. A delay of a few working hours
 becomes a night or a weekend when it crosses the end of a shift.
+
+## Its duration
+
+On five shared cores, the demo took 310 s: 44 s to the end of the first round, 215 s for the other rounds and the labels, 15 s for the site models and the shutdown, and 31 s for the baselines.
+The baselines now run in another process during the rounds, and the nine site models are fitted concurrently. That removes at most 15% of the time. The rest is 63 nodes
+and about 14,000 requests, whose number only a shorter demo would change.

@@ -59,6 +59,16 @@ def test_precision_of_classes_with_twelve_units_stays_near_its_peak():
     assert_precision_stays_near_peak(0.002, 1)
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="WRONG-9: with classes of about 12 units, some runs still fall below their peak",
+)
+def test_precision_of_classes_with_twelve_units_stays_near_its_peak_with_other_noise():
+    for seed in range(10, 30):
+        assert_precision_stays_near_peak(0.002, seed)
+
+
 def test_first_sum_of_noise_does_not_block_a_class_with_few_features():
     features, labels = draw_defects(6000, 9, class_count=5, defect_rate=0.004, severity=5)
     precisions = []
