@@ -82,7 +82,7 @@ def test_tests_and_one_class_together_fit_in_the_class_limit():
         test_counts.append(read_section(run.state, RegionTests).rows.planned_counts.sum())
         class_limit = read_section(run.state, Selection).class_limit
         assert test_counts[-1] + class_limit == pytest.approx(LIMITS.class_limit)
-    assert max(test_counts) > LIMITS.class_limit / 2
+    assert 0.4 < max(test_counts) / LIMITS.class_limit <= 0.5
 
 
 @pytest.mark.parametrize("options", [{}, UNLIMITED])
@@ -90,7 +90,7 @@ def test_index_keeps_the_contract_of_a_learner(monkeypatch, options):
     run = start_run(PerturbedRun, learner_options=options)
     names = check_row_independence(monkeypatch, run)
     run_idle_rounds(run)
-    for _ in range(4):
+    for _ in range(6):
         run.run_round(LIMITS)
         assert all(query in run.round_steps[0] for query in list_index_queries(run))
     assert {"index_cells", "index_leaves", "index_survey", "tested_labels", "picks"} <= names
