@@ -23,6 +23,19 @@ Figures are the change of the AP over days 7 to 14, in percent, with five seeds.
 
 Only the average was kept, for weak components. Twice the step size was within noise once the gradient had its limits.
 
+## The whole change
+
+These are runs of `fedlabel simulate`, in process, with rationed experts and five seeds. "Before" has the earlier `training/`, and the same budget.
+
+| Scenario | Day 7, before and after | Day 14, before and after | Mean largest fall, before and after | Day 14 with site quotas |
+|---|--:|--:|--:|--:|
+| `shuttle` | 71, 62 | 68 ± 4, 68 ± 6 | 12, 5 | 60 ± 3 |
+| `manifold` | 33, 32 | 42 ± 1, 41 ± 1 | 0, 0 | |
+| `heating` | –, 53 | –, 76 ± 1 | –, 0 | 71 ± 2 |
+
+So the versions are steadier, and no better at the end. On `shuttle`, they are slower: the average lags, and the limits of WRONG-40 can keep a class confused with its
+neighbour. Letting only normal labels fade from the negatives gained 0.5 in the replay, and failed a test with a stuck feature.
+
 ## What stands in the way
 
 - **`shuttle`** has two classes of under 10 units, each beside about 40 wrong labels. With 25 times the budget, they reach only 49 and 64, and the mean 82.

@@ -165,6 +165,7 @@ def test_state_without_the_newer_fit_fields_continues_its_fit():
     run = create_run(12_000, 32)
     run.run_round(42, 12_000, max_step_count=6)
     new_names = {"EncoderFit.start_round_index", "EncoderFit.suspension_age_days"}
+    new_names |= {"EncoderFit.unlocated_features"}
     run.state = {name: array for name, array in run.state.items() if name not in new_names}
     run.save_labels(IMPORTED_ROWS)
     run.run_round(42, 12_000)
@@ -192,3 +193,15 @@ def test_large_import_of_normal_labels_keeps_precision_and_recall(seed):
         probabilities = predict_probabilities(run.get_classifier(), run.features[run.labels > 0])
         assert measure_min_precision(run) > 0.9
         assert np.mean(probabilities[:, 0] < 0.8) > 0.9
+
+
+def test_state_without_averaged_weights_keeps_its_model_and_trains_on():
+    run = create_run(12_000, 32)
+    run.save_labels(IMPORTED_ROWS)
+    run.run_round(42, 12_000)
+    old_state = {name: array for name, array in run.state.items() if "Average." not in name}
+    assert len(old_state) < len(run.state)
+    run.state = old_state
+    assert measure_min_precision(run) > 0.9
+    run.run_round(42, 12_000)
+    assert measure_min_precision(run) > 0.9
