@@ -57,8 +57,12 @@ class BenchmarkSettings:
         return SECONDS_PER_DAY if self.has_daily_batches else ROUND_SECONDS
 
     def get_round_time(self, index: int) -> int:
-        """A later start than midnight would give the first batches fillers."""
-        return MIDNIGHT + index * self.round_seconds
+        """A start in the evening gives the first batches fillers, but a new encoder needs midnight.
+
+        That is when uploads are admitted.
+        """
+        first_index = self.warmup_round_count if self.changes_encoder else 0
+        return MIDNIGHT + (index - first_index) * self.round_seconds
 
 
 def _create_site(workload: Workload, settings: BenchmarkSettings, index: int) -> SiteSpec:
