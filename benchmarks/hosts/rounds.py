@@ -26,9 +26,9 @@ from fedlabel.tools.benchmark.schedule import MIDNIGHT, ROUND_SECONDS, RoundSche
 from fedlabel.tools.benchmark.verification import SiteVerifier
 from fedlabel.tools.faults.history import HistoryFile, RoundRead
 
-PERIOD_SECONDS = 50
+PERIOD_SECONDS = 30
 """The real time between two ticks. All hosts use the same ticks, because sites wait for them."""
-FIRST_PERIOD_SECONDS = 150
+FIRST_PERIOD_SECONDS = 90
 FAST_FORWARD_SECONDS = 3.0
 CLOCK_STEP_SECONDS = 15
 

@@ -35,7 +35,7 @@ from tests.support.protocol import (
 )
 
 TIMING = TimingSettings()
-MAX_ROUND_SECONDS = 1.25
+MAX_ROUND_SECONDS = 1.35
 """From the tick, on links without latency."""
 
 

@@ -32,8 +32,10 @@ _CATCH_UP_SECONDS = 0.3
 _LABEL_ACCOUNT_SECONDS = 0.14
 _LABEL_RECORD_SECONDS = 0.08
 """For computing and for storing the accounts and charges of a full label file."""
-_FRAME_READ_SECONDS = 0.1
-"""For the frames of a draw."""
+_DRAW_SECONDS = 0.18
+"""For the chances and frames of a draw, at a site that holds all candidates."""
+_REGION_SECONDS = 0.3
+"""Added if the draw tests regions of the index."""
 _OUTPUT_SECONDS = 0.13
 """For the slots and the model that a commit writes before its record."""
 _COHORT_SECONDS = 0.25
@@ -155,7 +157,8 @@ def compute_hold(
         + min(width_factor, _MAX_SCAN_WIDTH_FACTOR) * _RESCAN_SECONDS * may_scan
         + _LABEL_ACCOUNT_SECONDS * reads_labels
         + _OUTPUT_SECONDS * ends_round
-        + _FRAME_READ_SECONDS * len(draws)
+        + _DRAW_SECONDS * len(draws)
+        + _REGION_SECONDS * width_factor * any(item.tails.regions for item in draws)
         + _SLOT_SECONDS * slots.max_slot_count * (reads_labels or ends_round or bool(draws))
         + _VALUE_SECONDS * sum(lengths)
     )
