@@ -72,6 +72,8 @@ class RequestTimer:
                     hold = self._compute_hold(state.public)
                     seconds = compute_staging_seconds(self._timing, state, hold, now)
                     self.is_staged = True
+                    if hold.staging_seconds:  # That hold covers the catching up too.
+                        self._history = self._history._replace(is_current=True)
                     forecast = await builder.stage_step(state, entry.action.query)
                     self.record_base = await log.write_base(forecast)
             self._detect_overrun(seconds)
