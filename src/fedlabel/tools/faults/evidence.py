@@ -96,6 +96,13 @@ class SiteEvidence:
     def list_all_assignments(self) -> list[Assignment]:
         return [item for generation in self.generations for item in generation.assignments.values()]
 
+    def has_lost_label(self, assignment: Assignment) -> bool:
+        """Return whether a restore has lost a label that an earlier generation stored."""
+        copies = (item.assignments.get(assignment.assignment_id) for item in self.generations)
+        earlier = itertools.takewhile(lambda copy: copy is not assignment, copies)
+        event_ids = {copy.event_id for copy in earlier if copy and copy.label is not None}
+        return not assignment.history and bool(event_ids - {assignment.event_id})
+
     def iterate_records(self) -> Iterator[SiteRecord]:
         return itertools.chain(*(generation.records for generation in self.generations))
 

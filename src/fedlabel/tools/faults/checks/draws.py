@@ -54,18 +54,22 @@ def _check_assignments(
         return assignment_id if (name, assignment_id) in erased else frame.frame_id
 
     received = {item.entry.index for item in evidence.list_received(name)}
-    released, weights = {}, evidence.index_weights(name)
+    released, drawn_frames, weights = {}, {}, evidence.index_weights(name)
     for item in evidence.list_draws(name):
         step, allowance = item.step, item.query.sites[name].claim_allowance
         for index, row in enumerate(row for row in item.draw.slot_rows.tolist() if row >= 0):
             day = item.query.day + index // allowance
+            drawn_frames[item.frames[row].unit] = item.frames[row]
             released[identify_frame(item.frames[row]), step.round_index, day] = step.entry.index
     assigned, stored = set(), evidence.sites[name].list_all_assignments()
     tombstone_ids = {item.assignment_id for item in stored if item.state == "erased"}
     tombstone_ids &= {assignment_id for site, assignment_id in erased if site == name}
     for record in stored:
         if record.round_index is not None and record.budget_day is not None:
-            assigned.add((identify_frame(record.frame), record.round_index, record.budget_day))
+            frame = record.frame
+            if record.expert is None and record.label is not None:
+                frame = drawn_frames.get(frame.unit, frame)  # An import may name another frame.
+            assigned.add((identify_frame(frame), record.round_index, record.budget_day))
         expected = weights.get(record.assignment_id, FULL_WEIGHT)
         if record.weight != expected and record.state != "erased":
             yield (

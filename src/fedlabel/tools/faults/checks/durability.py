@@ -103,7 +103,9 @@ class _VersionCheck:
         site, reported = save.site, assignment.first_model_version
         if assignment.is_retired and self._may_be_retired(save):
             return
-        first_time = (saves[0] if assignment.round_index is None else save).end_time
+        has_lost_label = self._evidence.sites[site].has_lost_label(assignment)
+        is_imported = assignment.round_index is None or has_lost_label
+        first_time = (saves[0] if is_imported else save).end_time
         is_restored = any(r.site == site and r.end_time > first_time for r in self._restores)
         # A restore may have lost a replacement that had been trained on.
         labels = {item.label for item in saves} if is_restored else {assignment.label}

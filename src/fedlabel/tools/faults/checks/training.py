@@ -92,7 +92,8 @@ class TrainingReplay:
                 }
                 for key, stored in generation.assignments.items():
                     # An import can bring a unit back that a restore has lost, with another frame.
-                    if key in self._weights and stored.round_index is None:
+                    is_lost = stored.round_index is None or site.has_lost_label(stored)
+                    if key in self._weights and is_lost:
                         stored_ids.discard(key)
                     features = tuple(stored.frame.features.tolist())
                     if (
