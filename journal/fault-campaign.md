@@ -64,7 +64,7 @@ Neither loses or misreports anything. The first is a real cost of the holds: a s
 
 ## The campaign
 
-[The manual](../docs/faults.md#results) counts every run. The machine gave about 20 faults and 6 procedures a minute on 18 cores, so the
+[The tables below](#runs-before-label-events) count every run. The machine gave about 20 faults and 6 procedures a minute on 18 cores, so the
 hour that was left could not reach the target. Two false starts cost ten minutes of it. Eight runs on a sparse disk image, chosen
 because each etcd member preallocates 128 MB, queued behind the one loop device. Seven runs in memory were then bound by the labels of
 day-long batches. More runs do not help, because each idle cluster takes a core.
@@ -81,3 +81,49 @@ day-long batches. More runs do not help, because each idle cluster takes a core.
 
 An import that a crash interrupts still counts as a cancellation, and its batch's labels then have almost no weight. The checker accepts
 that, because their vectors are not zero. Avoiding it needs a rollback that returns a pick to its expert.
+
+## Runs before label events
+
+**1,233 faults, of which
+360 were procedures, passed every check, but other runs did not, and only 137 of those faults had the default reply holds.** The table counts every run. Each began with three
+sites and 40 simulated experts, and injected faults for up to 30 minutes. Six to eight ran at a time, on three cores each, with their disks in
+memory. Most used all procedures and five kinds of fault, and four of the clean ones drew from every kind. Bugs were fixed as they
+were found, so only runs 4008 and later have all fixes of 0.3.0. `--max-hold-factor` was 0 unless the table says otherwise.
+
+| Seeds | Faults | Procedures | Result |
+|---|---|---|---|
+| 3001, 3004, 3008, 4002, 4003, 4007, and 4006 with `--max-hold-factor 1` | 490 | 135 | No violation |
+| 4001, 4004 | 194 | 59 | One false report each: the checker dated a corrected label by the answer that it replaced. There is none with that date corrected. |
+| 3002, 3003, 3005 | 221 | 69 | **P1 violated.** An import that raced with an expert left labels out of training. This is fixed. |
+| 3009, 4005 | 64 | | **Stalled**, after a repeated `worker add`, and after a suspension during the loss of the alliance's store. Both are fixed. |
+| 3006, 3007 | 79 | | Stalled, probably through two races in the test itself. Both are closed, but neither was reproduced. |
+| 1001 to 1008, 2001 to 2007 | 89 | | Stopped unchecked, because they overloaded the machine. |
+| 4008, with `--max-hold-factor 8` | 27 | 6 | No violation. One of its rounds took 40 s. |
+| 5001 to 5007 | 412 | 124 | No violation |
+| 5008, with `--max-hold-factor 8` | 39 | | **Timed out:** no version within 120 s, while a round took 48 s or more. The promises were not checked. |
+| 6001, with `--max-hold-factor 8`, after release 0.3.0 | 20 | 6 | No violation. No partition met a queued frame. |
+| 21, with 30 experts, after release 0.3.0 | 96 | 21 | No violation. Both site partitions met queued frames. |
+| 22, likewise, with `--max-hold-factor 8` | 16 | 5 | No violation. On a saturated machine, a round during procedures took 97 s. |
+| 31, likewise | 18 | 8 | No violation |
+| 32, likewise | 12 | 0 | No violation. Before a fix for wrong clocks, it had **timed out** in a round of 79 s. On the saturated machine, one claim or save took 60 s during `slow-site`. |
+| 42 to 45, likewise | 60 | 22 | No violation |
+| 41, likewise | 18 | | **Four rounds took over 60 s** on a saturated machine (STALL-17). |
+| Power loss, 900 and 902, on a disk | 2 | | The first had no violation. The second recovered, but then timed out under overload and met the import bug above. |
+| `faults simulate --seed 100`: 500 `basic` schedules, and 40 of each other workload | 2,132 | | No violation |
+
+Those runs precede slots. With slots, on a saturated machine:
+
+| Run | Faults | Result |
+|---|---|---|
+| Seed 2, `--on-call`, 120 experts, default holds, faults during draws | 4 | No violation. Rounds took up to 154 s. |
+| Seed 0, fillers, 24 experts, faults during draws and `all-clocks-behind` | 12 | **Two labels stated a wrong weight** when they were imported again after a restore. This is fixed. 30 more reports were the checker's errors. |
+
+## Picks whose label a restore has lost
+
+Seed 7101 gave 14 reports after one `restore-in-draw`. Six picks were in the backup, and their answers were saved and trained on after it.
+The restore cancelled them, and four were then imported, three of them by another frame of the group. The checker knew only of units that a
+backup lacks altogether. So it kept the six lost labels in seven training sums, expected the first version of the lost answers, and did
+not find the three frames in the draw.
+
+The first correction looked for a lost claim. It missed the two picks whose claim was in the backup, and all seven sums still differed.
+The checker now looks for a label event of an earlier store that the assignment's history lacks. All sums then match exactly.
