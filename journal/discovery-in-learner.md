@@ -12,7 +12,26 @@ With rationed experts, the learner found no defect that is not an outlier: its A
 - The split of the budget stays 12, 11, 11 and 66%, so no ledger needs a migration.
 - The search from known examples is not adopted, and `learning_rate` stays 1.
 
-RESULTS
+## Results
+
+AP in percent after 14 working days, one value for each seed, with rationed simulated experts and no absences. The runs used the suite's scenarios and the
+in-process engine, from a script that evaluates each day's model. Tests at 90% of the class limit were the default for a short time. The last column had slightly earlier code.
+
+| Scenario | No index | Default | Tests at 90% | `region_test_share` = 0.4 | Target |
+|---|---|---|---|---|--:|
+| `clusters_22m` | 0 | 32 | 33 | 64 | 80 |
+| `faint` | 2 | 30, 40 | 30, 43 | 43, 45, 45, 45 | 60 |
+| `attributes` | 15 | 14 | 27 | – | 60 |
+| `clusters` | 15 | 0 | 30 | 49, 49 | – |
+| `manifold` | 38, 38, 42, 43 | 43, 45 | 37, 39, 39, 42, 44, 45 | 41 | No loss |
+| `heating` | 75, 75, 76, 78 | 64, 69, 72, 80 | 70, 74, 75 | 79 | No loss |
+
+- One class moves a run by about 16, so the single runs of `attributes` and `clusters` show neither a gain nor a loss.
+- **`heating` may lose 4 ± 3,** and 6 on day 7. Its tests take only about two picks a batch, so the suspect is the encoder's budget, which falls to 30%.
+  Twice the encoder's sample would restore its precision, and gave 52 ± 5 on day 7, against 48 with the usual sample and 54 without the index. It was not adopted, as the holds assume that sample.
+- No late defect of `faint` or `attributes` was detected.
+- `sixty_days`, with tests at 90%, had 66 on day 44, as without the index. It started new cells on day 36. No finished run spent more than ε = 7.97.
+- The cluster engine ran a fit, a survey and tests on 1.2M units at three sites. On `cluster up` with its holds, 29 rounds on request over 330,000 units paid for a fit, and `fedlabel audit` found no violation.
 
 ## Design
 
@@ -29,7 +48,7 @@ RESULTS
 ## Attribution
 
 `audit location` with 33,000 ordinary frames a site and 200 defects. In `rationed-clusters`, a third of one site's frames form 100 harmless clusters, and the defect is
-one more. Each value is one trial's ρ, and the goal is 0.02. The first five rows had 3 days and the code of that time, and the others 5 days.
+one more. Each value is one trial's ρ over 3 days, and the goal is 0.02.
 
 | Tests | Setting | ρ |
 |---|---|--:|
@@ -38,13 +57,24 @@ one more. Each value is one trial's ρ, and the goal is 0.02. The first five row
 | 40%, cut before the strategy's picks, without normal labels | The same | 0.37, 0.11 |
 | The same | `rationed-clusters` | 24 |
 | One class limit, beside the strategy's own | `rationed-clusters` | 0.56 |
-AUDITS
+
+The default, over 5 days, by seed. The defect's cluster was moved out by a factor of 1.3, so that so few tests can reach it.
+
+| Setting, seed | No index | Default | Tests at 90% |
+|---|--:|--:|--:|
+| `rationed`, 0 | – | – | 0 |
+| `rationed-pools`, 0 | 0.43 | – | 0.000, and 3.9 before groups of picks had limits |
+| `rationed-pools`, 1 | 0.04 | 0.002 | – |
+| `rationed-clusters`, 0 | – | 0.61 | 0.000 |
+| `rationed-clusters`, 2 | 0.68 | 0.000 | 0.13 |
+| `on-call-clusters`, 0 | 5.4 | – | 0.15 |
 
 Tests of one site's clusters fill its slots. What it cuts then depends on whether it also holds the defect. No ranking helps a defect that only a
 test finds, since its first test looks like any other. A private measure of the overflow would need a noise of about 30 picks to hide the defect's share, which is as large as the spare slots.
 
 **The limited tests do not reach the goal in every setting, and neither does the learner without them.** The strategy's own picks fill a site's slots
-if it has harmless outliers: `rationed-outliers` has ρ = 2.1 without any index. That is LEAK-41.
+if it has harmless outliers or clusters: `rationed-outliers` has ρ = 2.1 without any index. Any further pick there, also a test's, then displaces another. That is LEAK-41.
+The index became the default because the paired runs show no larger leak with it. They are too few to show that it is no larger.
 
 ## Other options
 

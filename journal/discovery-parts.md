@@ -1,6 +1,6 @@
 # Discovery parts: an index, kernel features, a refit and a search from examples
 
-The code is in [experiments/discovery](../experiments/discovery/README.md). No product code calls it.
+The index is now [part of the learner](discovery-in-learner.md). The other parts are in [experiments/discovery](../experiments/discovery/README.md).
 
 ## Problem
 

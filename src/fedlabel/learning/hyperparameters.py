@@ -92,7 +92,7 @@ class Hyperparameters(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """New strata cost a scan of the pool and one more exchange."""
     limited_test_share: Annotated[float, msgspec.Meta(ge=0, le=0.95)] = 0.5
     """The most of the class limit that tests of the index's regions take together."""
-    # Off by default: it tests ten times as many regions, but shows a defect's site if one site has
+    # Off by default: it tests 20 times as many regions, but shows a defect's site if one site has
     # many harmless clusters of its own (LEAK-41). Set 0.4 if the sites' frames are alike, or that
     # leak is acceptable. See journal/discovery-in-learner.md.
     region_test_share: Annotated[float, msgspec.Meta(ge=0, le=0.6)] = 0.0
