@@ -7,17 +7,18 @@ With rationed experts, the learner found no defect that is not an outlier: its A
 
 ## Decision
 
-- **The index is the default, with all of a batch's tests inside half of the class limit** (`limited_test_share`). That is about four regions a batch.
-- `region_test_share` = 0.4 tests about 70. It is off, because it fails the attribution audit.
+- **The index is off by default, because the attribution audit does not pass,** and because no hold covers its work.
+- `limited_test_share` = 0.5 keeps all of a batch's tests inside half of the class limit. That is about four regions a batch. It is the candidate for the default.
+- `region_test_share` = 0.4 tests about 70, and fails the audit by far.
 - The split of the budget stays 12, 11, 11 and 66%, so no ledger needs a migration.
 - The search from known examples is not adopted, and `learning_rate` stays 1.
 
 ## Results
 
 AP in percent after 14 working days, one value for each seed, with rationed simulated experts and no absences. The runs used the suite's scenarios and the
-in-process engine, from a script that evaluates each day's model. Tests at 90% of the class limit were the default for a short time. The last column had slightly earlier code.
+in-process engine, from a script that evaluates each day's model. "Limited" is `limited_test_share` = 0.5, and the next column has 0.9. The last column had slightly earlier code.
 
-| Scenario | No index | Default | Tests at 90% | `region_test_share` = 0.4 | Target |
+| Scenario | No index | Limited | Tests at 90% | `region_test_share` = 0.4 | Target |
 |---|---|---|---|---|--:|
 | `clusters_22m` | 0 | 32 | 33 | 64 | 80 |
 | `faint` | 2 | 30, 40 | 30, 43 | 43, 45, 45, 45 | 60 |
@@ -58,9 +59,9 @@ one more. Each value is one trial's ρ over 3 days, and the goal is 0.02.
 | The same | `rationed-clusters` | 24 |
 | One class limit, beside the strategy's own | `rationed-clusters` | 0.56 |
 
-The default, over 5 days, by seed. The defect's cluster was moved out by a factor of 1.3, so that so few tests can reach it.
+Limited tests, over 5 days, by seed. The defect's cluster was moved out by a factor of 1.3, so that so few tests can reach it.
 
-| Setting, seed | No index | Default | Tests at 90% |
+| Setting, seed | No index | Limited | Tests at 90% |
 |---|--:|--:|--:|
 | `rationed`, 0 | – | – | 0 |
 | `rationed-pools`, 0 | 0.43 | – | 0.000, and 3.9 before groups of picks had limits |
@@ -74,7 +75,14 @@ test finds, since its first test looks like any other. A private measure of the 
 
 **The limited tests do not reach the goal in every setting, and neither does the learner without them.** The strategy's own picks fill a site's slots
 if it has harmless outliers or clusters: `rationed-outliers` has ρ = 2.1 without any index. Any further pick there, also a test's, then displaces another. That is LEAK-41.
-The index became the default because the paired runs show no larger leak with it. They are too few to show that it is no larger.
+The paired runs show no larger leak with the index, but they are too few to exclude one. Up to 0.16 came from the sums that count the tests' labels, and 1.1 in the run with 3.9.
+
+### What blocks the default
+
+1. LEAK-41. Until the strategy's picks fit every site's slots, no setting with a site's own frames can pass. Then those settings need eight trials each, with and without the index.
+2. A fit's sum takes seconds, and overruns its hold if the prefetch was voided.
+3. A draw with tests assigns regions to all candidates three times. A review measured 0.17 s for 40,000 of them, which its hold does not include.
+4. The possible loss on `heating`, and the scenarios that were not measured.
 
 ## Other options
 

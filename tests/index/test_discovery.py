@@ -20,7 +20,7 @@ from tests.support.learner_run import LearnerRun
 
 UNIT_COUNT = 50_000
 LIMITS = PickLimits(200, 25)
-UNLIMITED, DISABLED = {"region_test_share": 0.4}, {"limited_test_share": 0}
+LIMITED, UNLIMITED, DISABLED = {"limited_test_share": 0.5}, {"region_test_share": 0.4}, {}
 FIT_ROUND_COUNT = 28
 
 
@@ -55,13 +55,13 @@ def run_idle_rounds(run, round_count=FIT_ROUND_COUNT, **options):
 
 
 def start_run(run_type=LearnerRun, **settings):
-    run = run_type(*draw_pool(), **settings)
+    run = run_type(*draw_pool(), **{"learner_options": LIMITED} | settings)
     run.run_round(LIMITS)
     return run
 
 
 @pytest.mark.parametrize(
-    ("options", "is_found"), [({}, True), (UNLIMITED, True), (DISABLED, False)]
+    ("options", "is_found"), [(LIMITED, True), (UNLIMITED, True), (DISABLED, False)]
 )
 def test_only_the_index_finds_a_defect_that_is_no_outlier(options, is_found):
     run = start_run(learner_options=options)
@@ -85,7 +85,7 @@ def test_tests_and_one_class_together_fit_in_the_class_limit():
     assert 0.4 < max(test_counts) / LIMITS.class_limit <= 0.5
 
 
-@pytest.mark.parametrize("options", [{}, UNLIMITED])
+@pytest.mark.parametrize("options", [LIMITED, UNLIMITED])
 def test_index_keeps_the_contract_of_a_learner(monkeypatch, options):
     run = start_run(PerturbedRun, learner_options=options)
     names = check_row_independence(monkeypatch, run)
@@ -99,7 +99,7 @@ def test_index_keeps_the_contract_of_a_learner(monkeypatch, options):
 
 def test_later_fit_reads_only_new_units_and_finds_their_defect():
     features, labels = draw_pool(2 * UNIT_COUNT, UNIT_COUNT, defect_rate=0.008)
-    run = LearnerRun(features, labels)
+    run = LearnerRun(features, labels, learner_options=LIMITED)
     run.run_round(LIMITS, UNIT_COUNT)
     run_idle_rounds(run, pool_size=UNIT_COUNT)
     first_charge = run.site.public.cohorts.charges[0]
@@ -157,7 +157,7 @@ def test_tests_continue_with_a_new_class_and_end_with_the_option():
 
 @pytest.mark.parametrize(("unit_count", "strategy"), [(8000, "default"), (UNIT_COUNT, "random")])
 def test_small_pool_and_other_strategies_get_no_index(unit_count, strategy):
-    run = LearnerRun(*draw_pool(unit_count), strategy=strategy)
+    run = LearnerRun(*draw_pool(unit_count), strategy=strategy, learner_options=LIMITED)
     run.run_round(LIMITS)
     assert run_idle_rounds(run, 3) == []
     assert not has_section(run.state, IndexFit)

@@ -90,7 +90,10 @@ class Hyperparameters(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """The units that all sites together fetch from the tails and score with the full model."""
     strata_epoch_count: _Factor = 0.2
     """New strata cost a scan of the pool and one more exchange."""
-    limited_test_share: Annotated[float, msgspec.Meta(ge=0, le=0.95)] = 0.5
+    # Off by default: in pools of 250,000 units or more, it finds defects that are not outliers (AP
+    # 0.3 instead of 0), but misses the attribution audit's goal (LEAK-41), and can overrun reply
+    # holds (LEAK-5). Set 0.5 if the sites' frames are alike. See journal/discovery-in-learner.md.
+    limited_test_share: Annotated[float, msgspec.Meta(ge=0, le=0.95)] = 0.0
     """The most of the class limit that tests of the index's regions take together."""
     # Off by default: it tests 20 times as many regions, but shows a defect's site if one site has
     # many harmless clusters of its own (LEAK-41). Set 0.4 if the sites' frames are alike, or that

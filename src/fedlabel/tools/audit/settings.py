@@ -12,7 +12,6 @@ import numpy as np
 from msgspec.structs import replace
 
 from fedlabel.core.federation import WEEKDAYS
-from fedlabel.learning.index.fitting import MIN_FIT_COUNT
 from fedlabel.storage.pool.hashing import hash_unit
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.tables.frames import FrameBatch
@@ -162,6 +161,7 @@ class WorldOptions:
     """Added to the last feature of every frame of `site_1`, in standard deviations."""
     feature_count: int = 48
     strategy: str = "default"
+    limited_test_share: float = 0.0
     region_test_share: float = 0.0
     frame_seconds: float | None = None
     """Declared by every site. Unless they are paced, experts need a mean of 60 s for a defect."""
@@ -175,9 +175,8 @@ class WorldOptions:
 
     @property
     def has_index(self) -> bool:
-        """Whether the pool may suffice for a fit of the index, which needs the idle rounds."""
-        unit_count = self.frames_per_site * sum(SETTINGS[self.setting].volumes) / _VOLUME
-        return unit_count > 0.9 * MIN_FIT_COUNT
+        """A fit of the index needs the idle rounds."""
+        return bool(self.limited_test_share or self.region_test_share)
 
     def create_alliance(
         self, kind: type[_Alliance], seed: int, runner: asyncio.Runner
@@ -185,7 +184,10 @@ class WorldOptions:
         setting, width = SETTINGS[self.setting], self.feature_count
         scenario = replace(setting.scenario, round_count=self.round_count, feature_count=width)
         scenario = add_ordinary_absences(scenario, seed) if setting.has_absences else scenario
-        learner_options = (("region_test_share", self.region_test_share),)
+        learner_options = (
+            ("limited_test_share", self.limited_test_share),
+            ("region_test_share", self.region_test_share),
+        )
         options = SimulationOptions(strategy=self.strategy, learner_options=learner_options)
         federation = create_federation(scenario, options)
         members = (replace(item, frame_seconds=self.frame_seconds) for item in federation.members)
