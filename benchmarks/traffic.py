@@ -31,7 +31,7 @@ from fedlabel.core.messages import Answer, Call, Reply, Request
 from fedlabel.errors import EarlyClaimError
 from fedlabel.operations.cluster.local import ClusterSpec, LocalCluster, SiteSpec
 from fedlabel.services.protocol.timings import describe_request
-from fedlabel.services.site.uplink import Uplink
+from fedlabel.services.site.rounds.uplink import Uplink
 from fedlabel.storage.node.clock import ClockSetting
 from fedlabel.storage.node.config import Role
 from fedlabel.storage.node.federation_file import write_federation

@@ -17,7 +17,7 @@ from benchmarks.hosts.layout import directory_argument
 from fedlabel.core.entries import list_queries
 from fedlabel.errors import NotFoundError, UnavailableError
 from fedlabel.operations.cluster.local import LocalCluster
-from fedlabel.services.site.state import open_site_log
+from fedlabel.services.site.rounds.state import open_site_log
 from fedlabel.services.web.concurrency import run_periodically
 from fedlabel.storage.node.clock import ClockSetting
 from fedlabel.storage.node.config import Role

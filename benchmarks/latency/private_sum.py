@@ -20,7 +20,7 @@ from benchmarks.latency.probe_learner import PROBE_QUERY
 from fedlabel.core.federation import TimingSettings
 from fedlabel.operations.cluster.local import LocalCluster
 from fedlabel.operations.cluster.spec import create_site_specs
-from fedlabel.services.site.outbound_log import OUTBOUND_LOG_NAME, OutboundRecord
+from fedlabel.services.site.rounds.outbound_log import OUTBOUND_LOG_NAME, OutboundRecord
 
 _MAX_REPLY_OVERHEAD_BYTES = 512
 TIMINGS = {

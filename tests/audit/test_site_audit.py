@@ -9,9 +9,9 @@ from fedlabel.cli.main import root_command
 from fedlabel.core.accounts import LabelAccounts, ReducedWeights
 from fedlabel.core.ledger import Contribution, Draw, Ledger
 from fedlabel.learning.settings import get_learner
-from fedlabel.services.site import draws, label_sums, pool_sums
-from fedlabel.services.site.outbound_log import OutboundRecord
-from fedlabel.services.site.state import SiteState
+from fedlabel.services.site.rounds import draws, label_sums, pool_sums
+from fedlabel.services.site.rounds.outbound_log import OutboundRecord
+from fedlabel.services.site.rounds.state import SiteState
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.tools.audit import replay
 from fedlabel.tools.audit.replay import LogAuditor

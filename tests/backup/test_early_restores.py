@@ -11,7 +11,7 @@ from fedlabel.errors import ConflictError, InvalidInputError
 from fedlabel.learning.settings import get_versions
 from fedlabel.operations.backup.store import StagedRestore
 from fedlabel.services.site.labels.corrections import Correction, correct_label
-from fedlabel.services.site.snapshots import has_lost_steps
+from fedlabel.services.site.rounds.snapshots import has_lost_steps
 from fedlabel.services.worker.manifest import Manifest
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.tools.simulation.in_process import InProcessSite

@@ -16,7 +16,7 @@ from fedlabel.core.mechanisms.sums import TailQuery
 from fedlabel.core.state import PublicState
 from fedlabel.errors import UnavailableError
 from fedlabel.services.site.ledger_replication import LedgerReplicator
-from fedlabel.services.site.state import SiteState
+from fedlabel.services.site.rounds.state import SiteState
 from fedlabel.services.worker.ledger_replica import LedgerFiles
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.store.memory import MemoryStore

@@ -24,7 +24,7 @@ from fedlabel.services.site.labels.events import Assignment
 from fedlabel.services.site.labels.guards import DEPARTURE_KEY, REGRESSION_KEY
 from fedlabel.services.site.ledger_replication import LedgerReplicator
 from fedlabel.services.site.queue.picks import create_assignments
-from fedlabel.services.site.state import SiteState
+from fedlabel.services.site.rounds.state import SiteState
 from fedlabel.services.worker import erased_units
 from fedlabel.services.worker.client.erasure import PoolEraser
 from fedlabel.services.worker.client.links import WorkerLinks

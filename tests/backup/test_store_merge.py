@@ -19,7 +19,7 @@ from fedlabel.services.site.labels.corrections import Correction, correct_label
 from fedlabel.services.site.labels.guards import GENERATION_KEY
 from fedlabel.services.site.labels.pages import PAGE_SUFFIX
 from fedlabel.services.site.queue.labeling import LabelingQueue
-from fedlabel.services.site.state import open_site_log
+from fedlabel.services.site.rounds.state import open_site_log
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.store import interface
 from fedlabel.storage.store.interface import iterate_items

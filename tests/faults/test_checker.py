@@ -13,10 +13,10 @@ from fedlabel.core.ledger import Contribution, Ledger
 from fedlabel.core.mechanisms.sums import LabelQuery
 from fedlabel.core.state import PublicState
 from fedlabel.learning.settings import get_learner
-from fedlabel.services.site import label_sums
 from fedlabel.services.site.labels.assignments import iterate_assignments
 from fedlabel.services.site.labels.corrections import Correction, correct_label
-from fedlabel.services.site.records import SnapshotRecord
+from fedlabel.services.site.rounds import label_sums
+from fedlabel.services.site.rounds.records import SnapshotRecord
 from fedlabel.tools.faults.checker import check_promises
 from fedlabel.tools.faults.evidence import Generation
 from fedlabel.tools.faults.history import (

@@ -8,7 +8,7 @@ import pytest
 from fedlabel.cli.faults import run_faults
 from fedlabel.core.federation import TimingSettings
 from fedlabel.operations.deployment.processes import get_log_file
-from fedlabel.services.site.reply_delay import HoldBackoff
+from fedlabel.services.site.rounds.reply_delay import HoldBackoff
 from fedlabel.storage.node.resources import CpuMonitor
 from fedlabel.tools.faults import testbed as testbeds
 from fedlabel.tools.faults.clients import StallError

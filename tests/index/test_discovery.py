@@ -13,7 +13,7 @@ from fedlabel.learning.index.testing import RegionTests
 from fedlabel.learning.interface import PickLimits
 from fedlabel.learning.sections import has_section, read_section
 from fedlabel.learning.selection.selector import Selection
-from fedlabel.services.site.pool_sums import ExactSum, PoolReader
+from fedlabel.services.site.rounds.pool_sums import ExactSum, PoolReader
 from tests.support.defect_data import measure_precisions
 from tests.support.learner_contract import PerturbedRun, check_row_independence
 from tests.support.learner_run import LearnerRun

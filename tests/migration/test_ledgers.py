@@ -15,7 +15,7 @@ from fedlabel.operations.migration import format_3
 from fedlabel.operations.migration.ledger import compute_old_budgets, convert_ledger, decode_ledger
 from fedlabel.operations.migration.old_log import decode_fields, find_old_log
 from fedlabel.operations.migration.replicas import migrate_ledger_files
-from fedlabel.services.site.reports import create_privacy_report
+from fedlabel.services.site.rounds.reports import create_privacy_report
 from fedlabel.services.worker.ledger_replica import LedgerFiles
 from fedlabel.storage.node.checked_files import write_checked_file
 from fedlabel.storage.store.memory import MemoryStore

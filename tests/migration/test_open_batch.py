@@ -23,8 +23,8 @@ from fedlabel.operations.migration.stores import migrate_site_store
 from fedlabel.services.site.api.labels import LabelApi
 from fedlabel.services.site.labels.assignments import read_assignments
 from fedlabel.services.site.labels.events import format_assignment_id
+from fedlabel.services.site.rounds.state import open_site_log
 from fedlabel.services.site.slot_queue import SLOT_PREFIX
-from fedlabel.services.site.state import open_site_log
 from fedlabel.storage.node.checked_files import write_checked_file
 from fedlabel.storage.store.archive import ARCHIVED_PREFIX
 from fedlabel.storage.store.interface import iterate_items

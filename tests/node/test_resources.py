@@ -5,7 +5,7 @@ from types import SimpleNamespace
 import psutil
 import pytest
 
-from fedlabel.services.site.reply_delay import HoldBackoff
+from fedlabel.services.site.rounds.reply_delay import HoldBackoff
 from fedlabel.storage.node import resources
 
 pytestmark = pytest.mark.skipif(sys.platform != "linux", reason="cgroups and affinity need Linux")

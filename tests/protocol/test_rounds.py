@@ -13,7 +13,7 @@ from fedlabel.core.validation import compute_majority_time
 from fedlabel.learning import planner
 from fedlabel.learning.settings import get_learner, get_versions
 from fedlabel.learning.training import encoder_fitting
-from fedlabel.services.site import entry_records
+from fedlabel.services.site.rounds import entry_records
 from tests.support.protocol import (
     MIDNIGHT,
     create_alliance,

@@ -16,9 +16,9 @@ from fedlabel.errors import EarlyClaimError
 from fedlabel.learning import planner
 from fedlabel.learning.calendars import get_frame_seconds
 from fedlabel.operations.backup.bulk_writes import delete_prefix
-from fedlabel.services.site import request_timer, round_outputs
 from fedlabel.services.site.queue.picks import cancel_unanswered_picks
-from fedlabel.services.site.reports import read_status
+from fedlabel.services.site.rounds import request_timer, round_outputs
+from fedlabel.services.site.rounds.reports import read_status
 from fedlabel.services.site.slot_queue import Slot, Turns, write_slots
 from fedlabel.storage.store.archive import ARCHIVED_PREFIX
 from tests.support.protocol import (

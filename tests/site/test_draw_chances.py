@@ -3,8 +3,8 @@
 import numpy as np
 import pytest
 
-from fedlabel.services.site.draw_chances import compute_slot_probabilities
-from fedlabel.services.site.draws import UnitChances
+from fedlabel.services.site.rounds.draw_chances import compute_slot_probabilities
+from fedlabel.services.site.rounds.draws import UnitChances
 
 GROUPS = np.repeat(range(4), [30, 200, 600, 20])
 PROBABILITIES = np.array([0.6, 0.05, 0.01, 0])[GROUPS]

@@ -6,9 +6,9 @@ import functools
 import pytest
 
 from fedlabel.errors import ConflictError, UnavailableError
-from fedlabel.services.site import participant
 from fedlabel.services.site.labels.events import format_assignment_id
-from fedlabel.services.site.round_outputs import write_round_outputs
+from fedlabel.services.site.rounds import participant
+from fedlabel.services.site.rounds.round_outputs import write_round_outputs
 from tests.support.protocol import create_alliance, label_queue
 
 

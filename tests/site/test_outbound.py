@@ -9,9 +9,9 @@ from msgspec.structs import replace
 from fedlabel.core.federation import TimingSettings
 from fedlabel.core.messages import Proposal, Reply, StepRequest
 from fedlabel.core.refusals import RefusalError
-from fedlabel.services.site import outbound_log
-from fedlabel.services.site.outbound_log import OutboundLog
-from fedlabel.services.site.reply_delay import HoldBackoff, wait_for_reply_time
+from fedlabel.services.site.rounds import outbound_log
+from fedlabel.services.site.rounds.outbound_log import OutboundLog
+from fedlabel.services.site.rounds.reply_delay import HoldBackoff, wait_for_reply_time
 from fedlabel.storage.node.resources import CpuMonitor
 from fedlabel.tools.audit.site import read_outbound_records
 from tests.support.protocol import create_alliance

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from fedlabel.core.federation import SECONDS_PER_DAY
 from fedlabel.core.noise import ExactNoise
-from fedlabel.services.site.prefetch import RoundPrefetcher
+from fedlabel.services.site.rounds.prefetch import RoundPrefetcher
 from tests.support.protocol import create_alliance, list_assignments
 
 

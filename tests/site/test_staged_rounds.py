@@ -14,10 +14,10 @@ from fedlabel.core.mechanisms.draw import DrawQuery
 from fedlabel.core.mechanisms.sums import HistogramQuery, LabelQuery, TailQuery
 from fedlabel.errors import UnavailableError
 from fedlabel.services.coordinator.scheduler import Scheduler
-from fedlabel.services.site import label_sums
 from fedlabel.services.site.evaluation.schedule import wait_for_round_end
 from fedlabel.services.site.labels.events import format_assignment_id
 from fedlabel.services.site.labels.tombstones import write_tombstones
+from fedlabel.services.site.rounds import label_sums
 from fedlabel.storage.node.resources import CpuMonitor
 from fedlabel.tools.faults.schedules.virtual_time import VirtualTimeLoop
 from tests.support.protocol import (

@@ -6,7 +6,7 @@ from collections import Counter, defaultdict
 from fedlabel.core.accounting import FULL_WEIGHT, Purpose, compute_budgets, compute_epsilon
 from fedlabel.operations.migration.ledger import compute_old_budgets
 from fedlabel.services.site.ledger_replication import create_replica
-from fedlabel.services.site.records import EntryRecord
+from fedlabel.services.site.rounds.records import EntryRecord
 from fedlabel.tools.audit.site import audit_site
 from fedlabel.tools.simulation.in_process import derive_masking_key
 

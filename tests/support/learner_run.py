@@ -29,11 +29,16 @@ from fedlabel.core.validation import validate_entry
 from fedlabel.learning import batching, planner
 from fedlabel.learning.interface import PickLimits
 from fedlabel.learning.settings import export_classifier, get_learner
-from fedlabel.services.site import isolation
-from fedlabel.services.site.label_sums import sum_labels
-from fedlabel.services.site.pool_sums import ExactSum, PoolReader
-from fedlabel.services.site.records import EntryRecord
-from fedlabel.services.site.state import SiteState, apply_charges, finish_action, prepare_action
+from fedlabel.services.site.rounds import isolation
+from fedlabel.services.site.rounds.label_sums import sum_labels
+from fedlabel.services.site.rounds.pool_sums import ExactSum, PoolReader
+from fedlabel.services.site.rounds.records import EntryRecord
+from fedlabel.services.site.rounds.state import (
+    SiteState,
+    apply_charges,
+    finish_action,
+    prepare_action,
+)
 from fedlabel.services.web.concurrency import run_inline
 from fedlabel.storage.pool.hashing import Domain, hash_text
 from fedlabel.storage.pool.memory import MemoryPool

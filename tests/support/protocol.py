@@ -13,7 +13,7 @@ from fedlabel.core.messages import StepRequest
 from fedlabel.errors import EarlyClaimError, UnavailableError
 from fedlabel.services.site.import_registration import list_blocked_units
 from fedlabel.services.site.labels.imports import ImportSource
-from fedlabel.services.site.state import open_site_log
+from fedlabel.services.site.rounds.state import open_site_log
 from fedlabel.storage.pool.frame_index import build_index
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.tools.simulation.in_process import InProcessAlliance, derive_masking_key

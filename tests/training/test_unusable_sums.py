@@ -10,7 +10,7 @@ from fedlabel.core.mechanisms.sums import CohortQuery, SampleQuery
 from fedlabel.learning.model.classifier import predict_probabilities
 from fedlabel.learning.sections import read_section
 from fedlabel.learning.training.encoder_fitting import EncoderFit
-from fedlabel.services.site.pool_sums import ExactSum, PoolReader
+from fedlabel.services.site.rounds.pool_sums import ExactSum, PoolReader
 from tests.support.defect_data import measure_precisions
 from tests.support.learner_run import LearnerRun
 

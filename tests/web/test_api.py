@@ -11,7 +11,7 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from fedlabel import Client
 from fedlabel.errors import ConflictError, InvalidInputError, NotFoundError, UnavailableError
-from fedlabel.services.site.outbound_log import OUTBOUND_LOG_NAME
+from fedlabel.services.site.rounds.outbound_log import OUTBOUND_LOG_NAME
 from fedlabel.storage.node.clock import ClockSetting
 from fedlabel.storage.node.config import Role
 from fedlabel.storage.node.federation_file import write_federation

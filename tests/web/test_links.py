@@ -24,7 +24,7 @@ from fedlabel.core.messages import (
 )
 from fedlabel.errors import UnavailableError
 from fedlabel.services.coordinator.links import WebSocketSiteLink
-from fedlabel.services.site.uplink import Uplink
+from fedlabel.services.site.rounds.uplink import Uplink
 from fedlabel.services.web.application import serve_application
 from fedlabel.storage.node.config import Role
 from fedlabel.storage.node.tls import create_uplink_server_context

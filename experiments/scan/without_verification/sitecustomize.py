@@ -12,7 +12,7 @@ import sys
 def remove_verification() -> None:
     from fedlabel.services.coordinator import exchange
     from fedlabel.services.coordinator.driver import RoundDriver
-    from fedlabel.services.site import entry_records, participant
+    from fedlabel.services.site.rounds import entry_records, participant
 
     plan_next_entry = RoundDriver._plan_next_entry
 

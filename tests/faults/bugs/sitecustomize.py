@@ -41,7 +41,7 @@ def add_fresh_noise_to_retries():
     from msgspec.structs import replace
 
     from fedlabel.core.replies import MaskGuard
-    from fedlabel.services.site.participant import Participant
+    from fedlabel.services.site.rounds.participant import Participant
 
     handle_step = Participant._handle_step
 

@@ -24,8 +24,8 @@ from fedlabel.services.coordinator.driver import open_alliance_log
 from fedlabel.services.coordinator.exchange import MAX_MISSING_ENTRY_COUNT
 from fedlabel.services.coordinator.rounds import HISTORY_PREFIX, CurrentRound, RoundSummary
 from fedlabel.services.protocol.models import ModelRegistry, create_lineage_writes
-from fedlabel.services.site.records import EntryRecord
-from fedlabel.services.site.state import open_site_log
+from fedlabel.services.site.rounds.records import EntryRecord
+from fedlabel.services.site.rounds.state import open_site_log
 from fedlabel.storage.node.checked_files import read_checked_file
 from fedlabel.storage.store.interface import Store
 from fedlabel.storage.store.log import LOG_PREFIX

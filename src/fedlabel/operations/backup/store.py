@@ -35,7 +35,7 @@ from fedlabel.services.site.restore import (
     cancel_open_assignments,
     create_restore_record,
 )
-from fedlabel.services.site.state import SiteState, open_site_log
+from fedlabel.services.site.rounds.state import SiteState, open_site_log
 from fedlabel.services.worker.ledger_replica import LedgerReplica
 from fedlabel.services.worker.manifest import (
     MANIFEST_KEY,

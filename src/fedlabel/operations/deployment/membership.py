@@ -12,7 +12,7 @@ from fedlabel.errors import ConflictError, InvalidInputError
 from fedlabel.operations.deployment.organization import Organization
 from fedlabel.services.coordinator.driver import open_alliance_log
 from fedlabel.services.site.pending_classes import reorder_classes
-from fedlabel.services.site.state import open_site_log
+from fedlabel.services.site.rounds.state import open_site_log
 from fedlabel.storage.node.config import NodeConfig, Role
 from fedlabel.storage.node.federation_file import read_federation
 from fedlabel.storage.node.files import write_file

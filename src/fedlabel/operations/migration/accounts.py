@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from fedlabel.core.accounts import LabelAccounts
 from fedlabel.services.site.labels.assignments import read_units
 from fedlabel.services.site.labels.training import publish_labels
-from fedlabel.services.site.state import SiteState
+from fedlabel.services.site.rounds.state import SiteState
 from fedlabel.storage.store.interface import Store
 
 _MAX_COMMIT_LABEL_COUNT = 500

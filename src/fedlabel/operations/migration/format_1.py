@@ -23,7 +23,7 @@ from fedlabel.operations.migration.old_log import OldLog, decode_value
 from fedlabel.services.site.labels.assignments import read_units
 from fedlabel.services.site.labels.events import Assignment
 from fedlabel.services.site.restore import create_restore_record
-from fedlabel.services.site.state import SiteState, apply_record
+from fedlabel.services.site.rounds.state import SiteState, apply_record
 from fedlabel.storage.store.interface import Store
 
 _OLD_COUNT_PERCENTAGE = 11

@@ -25,8 +25,13 @@ from fedlabel.operations.migration.ledger import (
 )
 from fedlabel.operations.migration.old_log import OldLog, convert_fields, decode_fields
 from fedlabel.services.coordinator.driver import apply_proposal
-from fedlabel.services.site.records import EntryRecord, RestoreRecord, SnapshotRecord
-from fedlabel.services.site.state import SiteState, apply_record, finish_action, prepare_action
+from fedlabel.services.site.rounds.records import EntryRecord, RestoreRecord, SnapshotRecord
+from fedlabel.services.site.rounds.state import (
+    SiteState,
+    apply_record,
+    finish_action,
+    prepare_action,
+)
 
 _CONFIRMATION = {"type": "confirmation"}
 

@@ -18,7 +18,7 @@ from fedlabel.operations.migration.learner import convert_classifier, convert_le
 from fedlabel.operations.migration.ledger import convert_ledger
 from fedlabel.operations.migration.old_log import decode_fields
 from fedlabel.services.coordinator.exchange import MAX_MISSING_ENTRY_COUNT
-from fedlabel.services.site.state import SiteState
+from fedlabel.services.site.rounds.state import SiteState
 
 
 def _convert_batch(old: OldPublicState) -> Batch:

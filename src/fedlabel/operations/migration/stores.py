@@ -17,7 +17,7 @@ from fedlabel.operations.migration.old_log import find_old_log, read_value
 from fedlabel.operations.migration.states import convert_public_state, convert_site_state
 from fedlabel.services.coordinator.driver import open_alliance_log
 from fedlabel.services.coordinator.rounds import RoundRegistry
-from fedlabel.services.site.state import open_site_log
+from fedlabel.services.site.rounds.state import open_site_log
 from fedlabel.storage.store.interface import Store
 
 

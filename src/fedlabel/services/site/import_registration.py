@@ -8,7 +8,7 @@ import numpy as np
 from fedlabel.errors import ConflictError, UnavailableError
 from fedlabel.services.site.api.services import SiteServices
 from fedlabel.services.site.labels.log import read_index
-from fedlabel.services.site.participant import Participant
+from fedlabel.services.site.rounds.participant import Participant
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.store.interface import Store
 

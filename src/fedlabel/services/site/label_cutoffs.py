@@ -7,8 +7,8 @@ from fedlabel.core.mechanisms.barrier import BarrierQuery
 from fedlabel.services.site.labels.events import Assignment
 from fedlabel.services.site.labels.log import read_index
 from fedlabel.services.site.labels.training import CUTOFF_KEY, NewLabels, select_new_labels
-from fedlabel.services.site.preparation import find_preparation_revision
-from fedlabel.services.site.state import SiteState
+from fedlabel.services.site.rounds.preparation import find_preparation_revision
+from fedlabel.services.site.rounds.state import SiteState
 from fedlabel.storage.store.interface import Store
 
 

@@ -21,7 +21,7 @@ from fedlabel.services.site.labels.assignments import parse_units
 from fedlabel.services.site.labels.training import retire_units
 from fedlabel.services.site.ledger_replication import create_replica, get_label_bounds
 from fedlabel.services.site.restore import publish_saved_labels
-from fedlabel.services.site.state import SiteState
+from fedlabel.services.site.rounds.state import SiteState
 from fedlabel.services.worker.ledger_replica import LedgerReplica
 from fedlabel.services.worker.manifest import ManifestStore
 from fedlabel.storage.node.accounts import ACCOUNTS_KEY, FALLBACK_ACCOUNTS_KEY

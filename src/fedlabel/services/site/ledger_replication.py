@@ -20,7 +20,7 @@ from fedlabel.core.snapshots import compute_accounting_digest
 from fedlabel.core.state import PublicState, apply_action, apply_results
 from fedlabel.errors import UnavailableError
 from fedlabel.learning.planner import plan_abort
-from fedlabel.services.site.state import SiteState
+from fedlabel.services.site.rounds.state import SiteState
 from fedlabel.services.web.concurrency import CoalescedRead
 from fedlabel.services.worker.client.links import WorkerLinks
 from fedlabel.services.worker.ledger_replica import (

@@ -16,9 +16,9 @@ from fedlabel.services.site.labels.log import read_index
 from fedlabel.services.site.labels.training import publish_labels, select_new_labels
 from fedlabel.services.site.queue.labeling import CLAIM_PREFIX
 from fedlabel.services.site.queue.picks import cancel_unanswered_picks
-from fedlabel.services.site.records import RestoreRecord, SavedLabel
+from fedlabel.services.site.rounds.records import RestoreRecord, SavedLabel
+from fedlabel.services.site.rounds.state import SiteState
 from fedlabel.services.site.slot_queue import delete_slots
-from fedlabel.services.site.state import SiteState
 from fedlabel.storage.store.interface import Store
 
 _RESTORE_ID_BYTES = 16

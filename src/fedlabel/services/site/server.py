@@ -24,16 +24,16 @@ from fedlabel.services.site.api.services import SiteServices
 from fedlabel.services.site.api.similar import SimilarApi
 from fedlabel.services.site.api.status import StatusApi
 from fedlabel.services.site.api.uploads import UploadApi
-from fedlabel.services.site.entry_records import SiteIdentity
 from fedlabel.services.site.erasure import Eraser
 from fedlabel.services.site.evaluation.quality import QualityMonitor
 from fedlabel.services.site.evaluation.schedule import wait_for_round_end
-from fedlabel.services.site.outbound_log import OutboundLog
-from fedlabel.services.site.participant import Participant, ReplyGuard
-from fedlabel.services.site.prefetch import RoundPrefetcher
 from fedlabel.services.site.queue.labeling import LabelingQueue
 from fedlabel.services.site.rollback import GuardedStore, guard_store
-from fedlabel.services.site.uplink import Uplink
+from fedlabel.services.site.rounds.entry_records import SiteIdentity
+from fedlabel.services.site.rounds.outbound_log import OutboundLog
+from fedlabel.services.site.rounds.participant import Participant, ReplyGuard
+from fedlabel.services.site.rounds.prefetch import RoundPrefetcher
+from fedlabel.services.site.rounds.uplink import Uplink
 from fedlabel.services.site.upload_process import UploadProcess
 from fedlabel.services.web.application import create_application, serve_application
 from fedlabel.services.web.common_api import CommonApi

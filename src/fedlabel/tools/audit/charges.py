@@ -10,8 +10,8 @@ from fedlabel.core.entries import Commit, Query, Step
 from fedlabel.core.ledger import Contribution
 from fedlabel.core.mechanisms.sums import CohortQuery, LabelQuery
 from fedlabel.core.state import PublicState, charge_query
-from fedlabel.services.site.records import EntryRecord, SiteRecord
-from fedlabel.services.site.state import SiteState
+from fedlabel.services.site.rounds.records import EntryRecord, SiteRecord
+from fedlabel.services.site.rounds.state import SiteState
 
 
 class ChargeReplay:

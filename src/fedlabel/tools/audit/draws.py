@@ -11,8 +11,8 @@ from fedlabel.core.ledger import Contribution, Draw
 from fedlabel.core.mechanisms.draw import DrawQuery, Padding, SiteSlots
 from fedlabel.core.mechanisms.sums import LabelQuery
 from fedlabel.core.state import PublicState
-from fedlabel.services.site.records import EntryRecord
-from fedlabel.services.site.state import SiteState
+from fedlabel.services.site.rounds.records import EntryRecord
+from fedlabel.services.site.rounds.state import SiteState
 
 
 def _matches_plan(draw: Draw, site: SiteSlots, padding: Padding) -> bool:

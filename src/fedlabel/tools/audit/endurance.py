@@ -12,7 +12,7 @@ from fedlabel.core.accounting import compute_epsilon
 from fedlabel.core.messages import Reply, Request, StepRequest
 from fedlabel.learning.settings import validate_settings
 from fedlabel.services.coordinator.rounds import RoundSummary
-from fedlabel.services.site.state import SiteState
+from fedlabel.services.site.rounds.state import SiteState
 from fedlabel.tools.audit.alliance import (
     ROUNDS_PER_DAY,
     StaffedAlliance,

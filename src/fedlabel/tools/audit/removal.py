@@ -28,7 +28,7 @@ from fedlabel.core.mechanisms.slots import get_slot_noise
 from fedlabel.core.mechanisms.sums import CohortQuery, LabelQuery, TailQuery
 from fedlabel.errors import EarlyClaimError
 from fedlabel.services.site.queue.picks import cancel_unanswered_picks
-from fedlabel.services.site.records import EntryRecord
+from fedlabel.services.site.rounds.records import EntryRecord
 from fedlabel.storage.pool.interface import Frame, ScanRequest
 from fedlabel.storage.pool.memory import MemoryScan
 from fedlabel.tools.audit.alliance import Observation, StaffedAlliance, parse_label

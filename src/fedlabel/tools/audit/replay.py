@@ -18,11 +18,16 @@ from fedlabel.core.mechanisms.sums import (
 )
 from fedlabel.core.noise import compute_share_std
 from fedlabel.learning.settings import get_learner
-from fedlabel.services.site.label_sums import sum_labels
 from fedlabel.services.site.labels.features import NO_CLASS, LabelFeatures, read_features
 from fedlabel.services.site.labels.log import read_index
-from fedlabel.services.site.records import EntryRecord, SiteRecord
-from fedlabel.services.site.state import SiteState, apply_record, iterate_queries, prepare_action
+from fedlabel.services.site.rounds.label_sums import sum_labels
+from fedlabel.services.site.rounds.records import EntryRecord, SiteRecord
+from fedlabel.services.site.rounds.state import (
+    SiteState,
+    apply_record,
+    iterate_queries,
+    prepare_action,
+)
 from fedlabel.storage.store.interface import Store
 from fedlabel.tools.audit.charges import ChargeReplay
 from fedlabel.tools.audit.draws import DrawReplay

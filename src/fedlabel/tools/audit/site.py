@@ -10,9 +10,9 @@ from msgspec.structs import replace
 
 from fedlabel.core.masks import MaskingKey
 from fedlabel.errors import FormatError
-from fedlabel.services.site.outbound_log import OUTBOUND_LOG_NAME, OutboundRecord
-from fedlabel.services.site.reports import PrivacyReport, create_privacy_report
-from fedlabel.services.site.state import open_site_log
+from fedlabel.services.site.rounds.outbound_log import OUTBOUND_LOG_NAME, OutboundRecord
+from fedlabel.services.site.rounds.reports import PrivacyReport, create_privacy_report
+from fedlabel.services.site.rounds.state import open_site_log
 from fedlabel.storage.store.interface import Store
 from fedlabel.tools.audit.replay import LogAuditor
 from fedlabel.tools.audit.units import list_unit_violations

@@ -12,7 +12,7 @@ import numpy as np
 
 from fedlabel.errors import FedlabelError
 from fedlabel.operations.cluster.local import LocalCluster
-from fedlabel.services.site.prefetch import REFRESH_LEAD_SECONDS
+from fedlabel.services.site.rounds.prefetch import REFRESH_LEAD_SECONDS
 from fedlabel.storage.node.clock import ClockSetting
 from fedlabel.storage.node.config import Role
 from fedlabel.storage.node.resources import count_usable_cpus

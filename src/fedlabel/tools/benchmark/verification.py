@@ -21,9 +21,14 @@ from fedlabel.errors import FedlabelError
 from fedlabel.learning.model.scorer import Scorer
 from fedlabel.learning.settings import get_learner
 from fedlabel.operations.cluster.local import LocalCluster
-from fedlabel.services.site import pool_sums
-from fedlabel.services.site.records import EntryRecord
-from fedlabel.services.site.state import SiteState, finish_action, open_site_log, prepare_action
+from fedlabel.services.site.rounds import pool_sums
+from fedlabel.services.site.rounds.records import EntryRecord
+from fedlabel.services.site.rounds.state import (
+    SiteState,
+    finish_action,
+    open_site_log,
+    prepare_action,
+)
 from fedlabel.services.worker.manifest import Manifest, ManifestStore
 from fedlabel.services.worker.segment_log import read_logged_segments
 from fedlabel.services.worker.storage import get_segment_path

@@ -17,8 +17,13 @@ from fedlabel.services.coordinator.driver import open_alliance_log
 from fedlabel.services.protocol.models import ModelRegistry
 from fedlabel.services.site.labels.assignments import iterate_assignments
 from fedlabel.services.site.labels.events import Assignment, format_assignment_id
-from fedlabel.services.site.records import EntryRecord, RestoreRecord, SiteRecord, SnapshotRecord
-from fedlabel.services.site.state import open_site_log
+from fedlabel.services.site.rounds.records import (
+    EntryRecord,
+    RestoreRecord,
+    SiteRecord,
+    SnapshotRecord,
+)
+from fedlabel.services.site.rounds.state import open_site_log
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.pool.segment import Segment
 from fedlabel.storage.store.interface import Store

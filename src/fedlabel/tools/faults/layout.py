@@ -15,7 +15,7 @@ from fedlabel.operations.cluster.local import LocalCluster
 from fedlabel.operations.cluster.spec import ClusterSpec, SiteSpec, write_description
 from fedlabel.operations.deployment.organization import Organization
 from fedlabel.operations.deployment.setup import write_client_file
-from fedlabel.services.site.outbound_log import OUTBOUND_LOG_NAME, OutboundRecord
+from fedlabel.services.site.rounds.outbound_log import OUTBOUND_LOG_NAME, OutboundRecord
 from fedlabel.storage.node.config import NodeConfig
 from fedlabel.storage.node.files import write_file, write_toml
 from fedlabel.tools.faults.frames import CLASSES, FEATURE_COUNT, get_site_weight

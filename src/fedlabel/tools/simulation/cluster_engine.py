@@ -10,7 +10,7 @@ from pathlib import Path
 import msgspec
 
 from fedlabel.operations.cluster.local import ClusterSpec, LocalCluster, SiteSpec
-from fedlabel.services.site.reports import PrivacyReport
+from fedlabel.services.site.rounds.reports import PrivacyReport
 from fedlabel.storage.node.clock import ClockSetting, write_clock_file
 from fedlabel.storage.node.config import Role
 from fedlabel.storage.tables.frames import IngestResult

@@ -9,7 +9,7 @@ from typing import Any, Protocol, TypeVar
 import msgspec
 
 from fedlabel.core.federation import DEFAULT_PRIVACY, Allocation, PrivacySettings, TimingSettings
-from fedlabel.services.site.reports import PrivacyReport
+from fedlabel.services.site.rounds.reports import PrivacyReport
 from fedlabel.storage.tables.frames import IngestResult
 from fedlabel.tools.simulation.scenario import Scenario
 

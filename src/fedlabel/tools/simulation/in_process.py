@@ -10,9 +10,9 @@ from fedlabel.core.noise import NoiseSource
 from fedlabel.services.coordinator.driver import RoundDriver
 from fedlabel.services.coordinator.rounds import RoundRegistry, RoundSummary
 from fedlabel.services.protocol.models import ModelRegistry
-from fedlabel.services.site.entry_records import SiteIdentity
-from fedlabel.services.site.participant import Participant
 from fedlabel.services.site.queue.labeling import LabelingQueue
+from fedlabel.services.site.rounds.entry_records import SiteIdentity
+from fedlabel.services.site.rounds.participant import Participant
 from fedlabel.services.web.concurrency import run_inline
 from fedlabel.storage.pool.memory import MemoryPool
 from fedlabel.storage.store.interface import Store

@@ -20,7 +20,7 @@ from fedlabel.learning.model.metadata import CLASS_THRESHOLDS_KEY, THRESHOLD_KEY
 from fedlabel.learning.model.onnx_export import add_metadata, export_onnx
 from fedlabel.services.protocol.transcript import RecordingLink
 from fedlabel.services.site.evaluation.local_fits import create_site_model, get_version_thresholds
-from fedlabel.services.site.reports import PrivacyReport
+from fedlabel.services.site.rounds.reports import PrivacyReport
 from fedlabel.storage.pool.hashing import hash_unit
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.tables.feature_order import FeatureOrder

@@ -9,7 +9,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from msgspec.structs import asdict
 
-from fedlabel.services.site.reports import PrivacyReport
+from fedlabel.services.site.rounds.reports import PrivacyReport
 from fedlabel.storage.tables.frames import IngestResult
 from fedlabel.tools.simulation.engine import AssignmentRow, LabelRow, SimulationOptions
 from fedlabel.tools.simulation.scenario import Scenario, ScenarioSite

@@ -9,7 +9,7 @@ from fedlabel.errors import ConflictError
 from fedlabel.services.site.api.services import SiteApi
 from fedlabel.services.site.labels.assignments import count_states
 from fedlabel.services.site.queue.picks import list_unanswered_ids
-from fedlabel.services.site.reports import ParticipantStatus
+from fedlabel.services.site.rounds.reports import ParticipantStatus
 from fedlabel.services.site.slot_queue import cancel_batch
 from fedlabel.services.web.documents import Schedule
 from fedlabel.services.web.endpoints import OPERATOR, STAFF, Index, endpoint

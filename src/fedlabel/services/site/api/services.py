@@ -11,11 +11,11 @@ from fedlabel.services.site.erasure import Eraser
 from fedlabel.services.site.evaluation.quality import QualityMonitor
 from fedlabel.services.site.extractor_pin import ExtractorPin
 from fedlabel.services.site.labels.guards import DEPARTURE_KEY, REGRESSION_KEY, REGRESSION_MESSAGE
-from fedlabel.services.site.participant import Participant
 from fedlabel.services.site.pending_classes import check_class_indexes, guard_label
 from fedlabel.services.site.queue.labeling import LabelingQueue
 from fedlabel.services.site.rollback import GuardedStore
-from fedlabel.services.site.uplink import Uplink
+from fedlabel.services.site.rounds.participant import Participant
+from fedlabel.services.site.rounds.uplink import Uplink
 from fedlabel.services.site.upload_process import UploadProcess
 from fedlabel.services.web.documents import Schedule, describe_schedule
 from fedlabel.services.web.outlook import Outlook, describe_outlook

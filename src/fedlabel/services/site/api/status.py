@@ -17,7 +17,7 @@ from fedlabel.services.site.api.warnings import (
 from fedlabel.services.site.evaluation.quality import QualityReport, read_report
 from fedlabel.services.site.labels.assignments import LabelingCounts
 from fedlabel.services.site.labels.guards import WRITE_GUARDS
-from fedlabel.services.site.reports import ParticipantStatus, PrivacyReport
+from fedlabel.services.site.rounds.reports import ParticipantStatus, PrivacyReport
 from fedlabel.services.site.upload_totals import UploadTotals, read_upload_totals
 from fedlabel.services.web.concurrency import CoalescedRead
 from fedlabel.services.web.documents import Schedule

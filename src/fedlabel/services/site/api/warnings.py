@@ -3,8 +3,8 @@
 from collections.abc import Iterator
 
 from fedlabel.services.site.labels.guards import REGRESSION_MESSAGE
-from fedlabel.services.site.reports import ParticipantStatus
-from fedlabel.services.site.uplink import Uplink
+from fedlabel.services.site.rounds.reports import ParticipantStatus
+from fedlabel.services.site.rounds.uplink import Uplink
 from fedlabel.services.site.upload_totals import UploadTotals
 from fedlabel.services.web.stalls import list_stall_warnings
 from fedlabel.services.worker.client.status import PoolStatus

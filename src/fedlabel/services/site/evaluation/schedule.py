@@ -3,7 +3,7 @@
 import asyncio
 
 from fedlabel.core.federation import TimingSettings
-from fedlabel.services.site.participant import Participant
+from fedlabel.services.site.rounds.participant import Participant
 from fedlabel.storage.node.clock import Clock
 
 _SECONDS_AFTER_TICK = 5

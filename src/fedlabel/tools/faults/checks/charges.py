@@ -12,8 +12,13 @@ from fedlabel.core.accounting import Purpose, compute_budgets, compute_epsilon
 from fedlabel.core.entries import Query
 from fedlabel.core.ledger import Contribution, Draw
 from fedlabel.core.mechanisms.sums import CohortQuery, LabelQuery
-from fedlabel.services.site.records import EntryRecord
-from fedlabel.services.site.state import SiteState, apply_record, iterate_queries, prepare_action
+from fedlabel.services.site.rounds.records import EntryRecord
+from fedlabel.services.site.rounds.state import (
+    SiteState,
+    apply_record,
+    iterate_queries,
+    prepare_action,
+)
 from fedlabel.tools.faults.evidence import Evidence, Generation
 
 

@@ -11,9 +11,9 @@ from fedlabel.core import codec
 from fedlabel.core.entries import Commit, Step
 from fedlabel.core.messages import Proposal
 from fedlabel.services.site.labels.guards import DEPARTURE_KEY
-from fedlabel.services.site.records import EntryRecord
-from fedlabel.services.site.round_outputs import write_round_outputs
-from fedlabel.services.site.state import SiteState, finish_action, prepare_action
+from fedlabel.services.site.rounds.records import EntryRecord
+from fedlabel.services.site.rounds.round_outputs import write_round_outputs
+from fedlabel.services.site.rounds.state import SiteState, finish_action, prepare_action
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.tables.frames import FrameBatch
 from fedlabel.tools.faults.evidence import Evidence

@@ -19,7 +19,7 @@ from fedlabel.core.state import PublicState
 from fedlabel.learning.interface import LabelBatch
 from fedlabel.learning.settings import get_learner
 from fedlabel.services.site.labels.events import format_assignment_id
-from fedlabel.services.site.records import EntryRecord, SiteRecord, SnapshotRecord
+from fedlabel.services.site.rounds.records import EntryRecord, SiteRecord, SnapshotRecord
 from fedlabel.tools.faults.evidence import Evidence, Transition
 from fedlabel.tools.faults.history import (
     Claim,

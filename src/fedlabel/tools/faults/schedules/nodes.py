@@ -9,7 +9,7 @@ from fedlabel.core import codec
 from fedlabel.core.messages import Reply, Request
 from fedlabel.errors import UnavailableError
 from fedlabel.services.coordinator.driver import RoundDriver
-from fedlabel.services.site.participant import Participant
+from fedlabel.services.site.rounds.participant import Participant
 from fedlabel.tools.faults.history import Event, SentMessage, SentReply
 from fedlabel.tools.faults.schedules.injection import Incarnation, Injector, Schedule
 from fedlabel.tools.simulation.in_process import COORDINATOR_NAME, InProcessAlliance

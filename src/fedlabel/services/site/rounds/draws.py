@@ -18,8 +18,8 @@ from fedlabel.core.mechanisms.slots import (
 from fedlabel.core.noise import NoiseSource
 from fedlabel.learning.interface import FillerLearner, GroupLearner, UnitBatch
 from fedlabel.learning.settings import get_learner
-from fedlabel.services.site.isolation import Result, sum_isolated_rows
-from fedlabel.services.site.state import SiteState
+from fedlabel.services.site.rounds.isolation import Result, sum_isolated_rows
+from fedlabel.services.site.rounds.state import SiteState
 from fedlabel.storage.pool.hashing import mix_bits
 from fedlabel.storage.pool.interface import Frame
 

@@ -28,13 +28,13 @@ from fedlabel.learning.interface import UnitBatch
 from fedlabel.learning.model.region_map import compute_listing_rates
 from fedlabel.learning.model.scorer import Scorer
 from fedlabel.learning.settings import get_learner
-from fedlabel.services.site import quota
-from fedlabel.services.site.draw_chances import attach_chances
-from fedlabel.services.site.draws import UnitChances, compute_chances, draw_slots
-from fedlabel.services.site.isolation import Result, sum_isolated_rows
 from fedlabel.services.site.labels.guards import LAST_ERASURE_KEY
 from fedlabel.services.site.labels.log import read_index
-from fedlabel.services.site.state import SiteState
+from fedlabel.services.site.rounds import quota
+from fedlabel.services.site.rounds.draw_chances import attach_chances
+from fedlabel.services.site.rounds.draws import UnitChances, compute_chances, draw_slots
+from fedlabel.services.site.rounds.isolation import Result, sum_isolated_rows
+from fedlabel.services.site.rounds.state import SiteState
 from fedlabel.storage.pool.interface import Candidates, Frame, Pool, PoolView, Scan, ScanRequest
 from fedlabel.storage.store.interface import Item, Store
 

@@ -14,11 +14,11 @@ from fedlabel.services.protocol.holds import (
     list_request_queries,
     waits_for_tick,
 )
-from fedlabel.services.site.entry_records import RecordBuilder
-from fedlabel.services.site.records import SiteRecord
-from fedlabel.services.site.reply_delay import wait_for_interval, wait_for_reply_time
-from fedlabel.services.site.staging import compute_staging_seconds
-from fedlabel.services.site.state import SiteState
+from fedlabel.services.site.rounds.entry_records import RecordBuilder
+from fedlabel.services.site.rounds.records import SiteRecord
+from fedlabel.services.site.rounds.reply_delay import wait_for_interval, wait_for_reply_time
+from fedlabel.services.site.rounds.staging import compute_staging_seconds
+from fedlabel.services.site.rounds.state import SiteState
 from fedlabel.storage.node.timeline import record_activity
 from fedlabel.storage.store.deltas import DeltaBase
 from fedlabel.storage.store.log import ReplicatedLog

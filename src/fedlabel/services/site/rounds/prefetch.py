@@ -18,11 +18,16 @@ from fedlabel.core.noise import ExactNoise
 from fedlabel.errors import UnavailableError
 from fedlabel.learning.planner import plan_entry
 from fedlabel.services.protocol.holds import is_uncached_sample
-from fedlabel.services.site.participant import Participant
-from fedlabel.services.site.pool_sums import PoolQuery
-from fedlabel.services.site.records import EntryRecord
-from fedlabel.services.site.staging import get_closing_seconds
-from fedlabel.services.site.state import SiteState, apply_charges, finish_action, prepare_action
+from fedlabel.services.site.rounds.participant import Participant
+from fedlabel.services.site.rounds.pool_sums import PoolQuery
+from fedlabel.services.site.rounds.records import EntryRecord
+from fedlabel.services.site.rounds.staging import get_closing_seconds
+from fedlabel.services.site.rounds.state import (
+    SiteState,
+    apply_charges,
+    finish_action,
+    prepare_action,
+)
 from fedlabel.services.web.concurrency import run_periodically
 from fedlabel.storage.node.clock import Clock
 from fedlabel.storage.pool.interface import Pool

@@ -13,9 +13,9 @@ from fedlabel.services.protocol.models import ModelRegistry
 from fedlabel.services.site.labels.guards import DEPARTURE_KEY
 from fedlabel.services.site.labels.training import publish_labels
 from fedlabel.services.site.ledger_recovery import recover_ledger
-from fedlabel.services.site.records import SnapshotRecord
+from fedlabel.services.site.rounds.records import SnapshotRecord
+from fedlabel.services.site.rounds.state import SiteState
 from fedlabel.services.site.slot_queue import raise_claim_count
-from fedlabel.services.site.state import SiteState
 from fedlabel.storage.store.interface import Store
 
 

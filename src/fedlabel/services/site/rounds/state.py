@@ -10,7 +10,12 @@ from msgspec.structs import replace
 from fedlabel.core.entries import Commit, Query, Step
 from fedlabel.core.ledger import Contribution, Ledger
 from fedlabel.core.state import PublicState, apply_action, apply_results, charge_query
-from fedlabel.services.site.records import EntryRecord, RestoreRecord, SiteRecord, SnapshotRecord
+from fedlabel.services.site.rounds.records import (
+    EntryRecord,
+    RestoreRecord,
+    SiteRecord,
+    SnapshotRecord,
+)
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.store.interface import Store
 from fedlabel.storage.store.log import ReplicatedLog

@@ -10,7 +10,7 @@ from fedlabel.core.state import PublicState
 from fedlabel.learning.model.classifier import predict_probabilities
 from fedlabel.learning.model.decisions import compute_defect_probabilities
 from fedlabel.learning.settings import export_classifier
-from fedlabel.services.site.draws import UnitChances
+from fedlabel.services.site.rounds.draws import UnitChances
 from fedlabel.storage.pool.interface import DrawChance, Frame
 
 

@@ -9,8 +9,8 @@ from fedlabel.core.masks import MaskingKey
 from fedlabel.core.messages import Reply, VerifyRequest
 from fedlabel.core.replies import sign_reply
 from fedlabel.core.sum_proofs import verify_long_sum
-from fedlabel.services.site.pool_sums import BlockingRunner
-from fedlabel.services.site.state import SiteState
+from fedlabel.services.site.rounds.pool_sums import BlockingRunner
+from fedlabel.services.site.rounds.state import SiteState
 
 
 async def endorse_sum(

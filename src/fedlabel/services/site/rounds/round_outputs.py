@@ -13,8 +13,8 @@ from fedlabel.services.protocol.models import ModelRegistry
 from fedlabel.services.site.labels.events import Assignment, format_assignment_id
 from fedlabel.services.site.labels.training import publish_labels
 from fedlabel.services.site.queue.picks import create_assignments
+from fedlabel.services.site.rounds.state import SiteState
 from fedlabel.services.site.slot_queue import Slot, write_slots
-from fedlabel.services.site.state import SiteState
 from fedlabel.storage.store.interface import Store
 
 

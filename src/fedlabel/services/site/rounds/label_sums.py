@@ -16,7 +16,6 @@ from fedlabel.core.mechanisms.sums import LabelQuery
 from fedlabel.core.state import PublicState
 from fedlabel.learning.interface import LabelBatch
 from fedlabel.learning.settings import get_learner
-from fedlabel.services.site.isolation import Result, sum_isolated_rows
 from fedlabel.services.site.labels.features import NO_CLASS, LabelFeatures, read_features
 from fedlabel.services.site.labels.guards import DEPARTURE_KEY
 from fedlabel.services.site.labels.log import LogIndex, read_index
@@ -25,9 +24,10 @@ from fedlabel.services.site.labels.training import (
     advance_cutoff,
     select_new_labels,
 )
-from fedlabel.services.site.pool_sums import BlockingRunner, ExactSum
-from fedlabel.services.site.records import SiteRecord
-from fedlabel.services.site.state import SiteState
+from fedlabel.services.site.rounds.isolation import Result, sum_isolated_rows
+from fedlabel.services.site.rounds.pool_sums import BlockingRunner, ExactSum
+from fedlabel.services.site.rounds.records import SiteRecord
+from fedlabel.services.site.rounds.state import SiteState
 from fedlabel.storage.store.interface import Store
 from fedlabel.storage.store.log import HEAD_KEY, ReplicatedLog
 

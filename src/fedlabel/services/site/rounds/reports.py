@@ -9,8 +9,8 @@ from fedlabel.core.ledger import Ledger
 from fedlabel.core.messages import Versions
 from fedlabel.services.protocol.batch_status import BatchStatus, describe_batch
 from fedlabel.services.site.labels.assignments import count_states
+from fedlabel.services.site.rounds.state import SiteState
 from fedlabel.services.site.slot_queue import read_slot_progress
-from fedlabel.services.site.state import SiteState
 from fedlabel.storage.store.interface import Store
 
 _EXHAUSTED_SHARE = 0.99

@@ -40,33 +40,38 @@ from fedlabel.services.protocol.holds import (
 )
 from fedlabel.services.protocol.models import ModelRegistry
 from fedlabel.services.protocol.timings import describe_request
-from fedlabel.services.site.entry_records import RecordBuilder, SiteIdentity
 from fedlabel.services.site.labels.guards import DEPARTURE_KEY, REGRESSION_KEY
 from fedlabel.services.site.labels.imports import DRAW_KEY, LAST_IMPORT_KEY, announce_draw
 from fedlabel.services.site.labels.log import close_epochs
 from fedlabel.services.site.pending_classes import adopt_class_order, prepare_classes
-from fedlabel.services.site.pool_sums import BlockingRunner
-from fedlabel.services.site.records import SiteRecord, SnapshotRecord
-from fedlabel.services.site.reply_delay import (
+from fedlabel.services.site.rounds.entry_records import RecordBuilder, SiteIdentity
+from fedlabel.services.site.rounds.pool_sums import BlockingRunner
+from fedlabel.services.site.rounds.records import SiteRecord, SnapshotRecord
+from fedlabel.services.site.rounds.reply_delay import (
     HoldBackoff,
 )
-from fedlabel.services.site.reports import (
+from fedlabel.services.site.rounds.reports import (
     ParticipantStatus,
     PrivacyReport,
     create_privacy_report,
     read_status,
 )
-from fedlabel.services.site.request_timer import RequestTimer
-from fedlabel.services.site.round_outputs import write_round_outputs
-from fedlabel.services.site.snapshots import (
+from fedlabel.services.site.rounds.request_timer import RequestTimer
+from fedlabel.services.site.rounds.round_outputs import write_round_outputs
+from fedlabel.services.site.rounds.snapshots import (
     create_departure_writes,
     has_lost_steps,
     prepare_installation,
 )
-from fedlabel.services.site.staging import wait_for_punctual_round
-from fedlabel.services.site.state import SiteState, finish_action, open_site_log, prepare_action
-from fedlabel.services.site.sum_verification import endorse_sum
-from fedlabel.services.site.version_transfer import VersionTransferHandler
+from fedlabel.services.site.rounds.staging import wait_for_punctual_round
+from fedlabel.services.site.rounds.state import (
+    SiteState,
+    finish_action,
+    open_site_log,
+    prepare_action,
+)
+from fedlabel.services.site.rounds.sum_verification import endorse_sum
+from fedlabel.services.site.rounds.version_transfer import VersionTransferHandler
 from fedlabel.storage.node.clock import Clock
 from fedlabel.storage.node.timeline import acquire_lock
 from fedlabel.storage.pool.interface import Pool

@@ -8,9 +8,9 @@ import contextlib
 
 from fedlabel.core.federation import TimingSettings
 from fedlabel.services.protocol.holds import Hold
-from fedlabel.services.site.preparation import find_preparation_revision
-from fedlabel.services.site.records import SiteRecord
-from fedlabel.services.site.state import SiteState
+from fedlabel.services.site.rounds.preparation import find_preparation_revision
+from fedlabel.services.site.rounds.records import SiteRecord
+from fedlabel.services.site.rounds.state import SiteState
 from fedlabel.storage.node.clock import Clock
 from fedlabel.storage.store.interface import Store
 from fedlabel.storage.store.log import ReplicatedLog

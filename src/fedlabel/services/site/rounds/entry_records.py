@@ -23,14 +23,14 @@ from fedlabel.core.validation import validate_entry, verify_replies
 from fedlabel.errors import UnavailableError
 from fedlabel.learning.planner import verify_plan
 from fedlabel.learning.settings import get_learner
-from fedlabel.services.site.label_sums import LabelReader
 from fedlabel.services.site.labels.assignments import count_states
-from fedlabel.services.site.pool_sums import BlockingRunner, ExactSum, PoolReader
-from fedlabel.services.site.preparation import RoundPreparer
-from fedlabel.services.site.records import EntryRecord, SiteRecord
+from fedlabel.services.site.rounds.label_sums import LabelReader
+from fedlabel.services.site.rounds.pool_sums import BlockingRunner, ExactSum, PoolReader
+from fedlabel.services.site.rounds.preparation import RoundPreparer
+from fedlabel.services.site.rounds.records import EntryRecord, SiteRecord
+from fedlabel.services.site.rounds.staging import get_local_round_time
+from fedlabel.services.site.rounds.state import SiteState, apply_charges, prepare_action
 from fedlabel.services.site.slot_queue import has_taken_all_slots
-from fedlabel.services.site.staging import get_local_round_time
-from fedlabel.services.site.state import SiteState, apply_charges, prepare_action
 from fedlabel.storage.node.clock import Clock
 from fedlabel.storage.pool.interface import Pool
 from fedlabel.storage.store.interface import Store
