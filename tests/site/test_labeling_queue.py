@@ -33,6 +33,12 @@ async def test_expert_resumes_own_claim_and_nobody_else_gets_it(alliance):
         await queue.save_label("0" * 16, "x", 1)
 
 
+@pytest.mark.parametrize("assignment_id", ["z" * 16, "-" + "1" * 15, "é" * 16])
+async def test_id_that_is_not_hexadecimal_is_not_found(alliance, assignment_id):
+    with pytest.raises(NotFoundError):
+        await alliance.sites["a"].queue.get_assignment(assignment_id)
+
+
 async def test_label_can_be_replaced_until_a_round_uses_it(alliance):
     queue = alliance.sites["a"].queue
     assignment_id = (await queue.claim("x")).assignment_id

@@ -8,6 +8,7 @@ import asyncio
 import bisect
 import itertools
 import operator
+import re
 from collections.abc import AsyncIterator, Callable, Collection, Iterable, Mapping, Sequence
 from typing import NamedTuple
 
@@ -33,6 +34,7 @@ from fedlabel.storage.pool.frame_index import hash_frame_ids
 from fedlabel.storage.store.interface import Store
 
 _MISSING_MESSAGE = "the assignment does not exist at this site"
+_ID_PATTERN = re.compile("[0-9a-f]{16}")
 _PAGE_SIZE = 1000
 _MAX_APPEND_COUNT = 128
 _MAX_APPEND_BYTES = 900_000
@@ -67,7 +69,9 @@ class _Event(NamedTuple):
 
 def parse_units(assignment_ids: Iterable[str]) -> np.ndarray:
     """Skip any id that is not a unit's, such as that of a blank."""
-    return np.array([int(key, 16) for key in assignment_ids if len(key) == 16], np.uint64)
+    return np.array(
+        [int(key, 16) for key in filter(_ID_PATTERN.fullmatch, assignment_ids)], np.uint64
+    )
 
 
 def _mask_shown_rows(rows: np.ndarray, versions: np.ndarray) -> np.ndarray:
