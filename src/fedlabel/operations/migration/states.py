@@ -66,8 +66,9 @@ def convert_public_state(
             state.learner, compute_learner_settings(federation), version
         )
         arrays = state.revert_learner(state.published_arrays if version else {})
-        published = write_sections(*convert_classifier(arrays))
-        state = replace(state, learner=learner, published_arrays=dict(published))
+        # The published version has no other array of the converted learner, such as its average.
+        published = dict.fromkeys(learner) | dict(write_sections(*convert_classifier(arrays)))
+        state = replace(state, learner=learner, published_arrays=published)
     return replace(
         state,
         first_index=state.next_index,
