@@ -183,7 +183,6 @@ def test_no_evaluation_starts_shortly_before_or_during_a_scheduled_round():
     assert compute_delay_seconds(TimingSettings(manual_rounds=True), 1800) == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-112: the bound is not clipped")
 def test_false_alarms_do_not_exceed_the_packs():
     site = SimulatedSite(seed=0, error_rate=0)
     estimator = RateEstimator(site.sample, site.find_alarms(site.margins + 100))

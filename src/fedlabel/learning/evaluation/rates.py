@@ -82,6 +82,7 @@ class RateEstimator:
 
     def _estimate_rate(self, mask: np.ndarray, is_class: np.ndarray) -> Interval:
         totals, max_count = self._count_packs(mask, is_class), self._strata.pack_counts @ mask
+        totals = Totals(*(np.minimum(values, self._pack_count) for values in totals))
         return _summarize_resamples(totals, max_count, 1000 / self._pack_count)
 
     def _count_packs(self, mask: np.ndarray, is_class: np.ndarray) -> Totals:
