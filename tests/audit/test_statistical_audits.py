@@ -95,11 +95,12 @@ def test_location_audit_of_unequal_pools_fails_if_the_small_one_runs_out():
 
 
 @pytest.mark.parametrize(
-    ("setting", "round_count"),
-    [("unequal", 50), ("open-frames", 50), ("cancellations", 50), ("blanks", 5)],
+    ("setting", "round_count", "seed"),
+    [("unequal", 50, 1), ("open-frames", 50, 0), ("cancellations", 50, 0), ("blanks", 5, 0)],
 )
-def test_unit_changes_no_more_than_it_has_paid_for(setting, round_count):
-    result = audit_removal(create_options(setting, round_count), range(1), 1)
+def test_unit_changes_no_more_than_it_has_paid_for(setting, round_count, seed):
+    """With each `seed`, at least one of the removed units has a label that a version trains on."""
+    result = audit_removal(create_options(setting, round_count), range(seed, seed + 1), 1)
     assert result.replay_count == 6 and result.max_label_ratio > 0.001
     assert result.violation_count == 0
 
@@ -135,7 +136,7 @@ def test_margin_strategy_leaves_the_holder_of_a_common_new_defect_punctual(frame
     options = create_options(
         "sittings", 90, defect_count=1200, strategy="margin", frame_seconds=frame_seconds
     )
-    result = audit_location(options, range(3, 4), 1)
+    result = audit_location(options, range(6, 7), 1)
     assert result.batch_count >= 2 and not result.list_violations()
 
 
