@@ -202,7 +202,8 @@ async def test_round_names_a_site_with_a_wrong_clock_and_waits_for_it():
 
 @pytest.mark.parametrize("is_scheduled", [False, True])
 async def test_alliance_recovers_from_a_round_with_all_clocks_30_days_ahead(is_scheduled):
-    alliance = create_alliance(is_scheduled=is_scheduled, daily_label_budget=2000)
+    # The first day would use up a smaller pool, and the second day's draw would wait for uploads.
+    alliance = create_alliance(frame_count=5000, is_scheduled=is_scheduled, daily_label_budget=2000)
 
     async def run_rounds(count):
         summaries = []
