@@ -357,3 +357,71 @@ def test_a_lost_answer_may_be_replaced_only_if_it_was_never_sent(correct_run, wa
     history += [SentMessage.from_reply(SITE, 1, lost.message)] * was_sent
     messages = [item.message for item in check_promises(evidence, history)]
     assert messages == [f"{SITE} was charged 2 times for entry 0"] * was_sent
+
+
+LOSSES = ["no restore", "save before the backup", "lost correction", "lost label"]
+
+
+def add_earlier_generation(site, history, loss):
+    """Give each label at `SITE` an earlier copy with another event, and record `loss`."""
+    labeled = {key: item for key, item in site.assignments.items() if item.label is not None}
+    copies = {key: replace(item, event_id=item.event_id + 1) for key, item in labeled.items()}
+    site.generations.insert(0, Generation(assignments=copies))
+    if loss != "no restore":
+        history.append(SiteRestore(-10, -5, SITE))
+    time = -20 if loss == "save before the backup" else -7
+    for key, item in labeled.items():
+        history.append(LabelSave(time, time, SITE, key, item.label))
+        if loss != "lost correction":
+            site.assignments[key] = replace(item, is_imported=True)
+
+
+def list_messages(evidence, history, text):
+    return [item.message for item in check_promises(evidence, history) if text in item.message]
+
+
+@pytest.fixture(scope="module")
+def omitted_label_run():
+    read_labels = label_sums.LabelReader._read_labels
+
+    async def omit_odd_units(reader, *arguments):
+        labels, features = await read_labels(reader, *arguments)
+        mask = (labels.units % 2 == 0) | (reader._site_name != SITE)
+        return labels.select_rows(mask), features[mask]
+
+    with mock.patch.object(label_sums.LabelReader, "_read_labels", omit_odd_units):
+        return record_run()[1:]
+
+
+@pytest.mark.parametrize("loss", LOSSES)
+def test_a_stored_label_that_a_sum_omits_is_reported(omitted_label_run, loss):
+    evidence, history = copy.deepcopy(omitted_label_run)
+    expected = list_messages(evidence, history, "the training sum")
+    add_earlier_generation(evidence.sites[SITE], history, loss)
+    assert list_messages(evidence, history, "the training sum") == expected != []
+
+
+@pytest.mark.parametrize("loss", ["no restore", "lost correction", "lost label"])
+def test_a_wrong_first_version_is_reported_after_a_restore(correct_run, loss):
+    """Only a label that was saved before the backup may report any later version."""
+    evidence, history = copy.deepcopy(correct_run)
+    add_earlier_generation(evidence.sites[SITE], history, loss)
+    alter_assignment(first_model_version=99)(evidence.sites[SITE], history)
+    assert list_messages(evidence, history, "reports version 99")
+
+
+@pytest.mark.parametrize("is_recorded", [False, True])
+@pytest.mark.parametrize("loss", LOSSES)
+def test_only_the_import_of_a_lost_label_may_name_another_frame(correct_run, loss, is_recorded):
+    evidence, history = copy.deepcopy(correct_run)
+    site = evidence.sites[SITE]
+    add_earlier_generation(site, history, loss)
+    stored = find_published(site)
+    frame = replace(stored.frame, frame_id="other", features=stored.frame.features + 1)
+    alter_assignment(frame=frame, expert=None)(site, history)
+    features = tuple(frame.features.tolist()) * is_recorded
+    history.append(
+        LabelSave(LATER, LATER, SITE, stored.assignment_id, stored.label, True, features)
+    )
+    is_allowed = loss == "lost label" and is_recorded
+    assert bool(list_messages(evidence, history, "assigned other,")) != is_allowed

@@ -101,12 +101,22 @@ class SiteEvidence:
     def list_all_assignments(self) -> list[Assignment]:
         return [item for generation in self.generations for item in generation.assignments.values()]
 
-    def has_lost_label(self, assignment: Assignment) -> bool:
-        """Return whether a restore has lost a label that an earlier generation stored."""
+    def has_lost_label(self, assignment: Assignment, losable_ids: Collection[str]) -> bool:
+        """Return whether a restore has lost its label, and only an import may have replaced it.
+
+        `losable_ids` is the site's result of `list_losable_ids`.
+        """
+        has_stored_label = assignment.label is not None and not assignment.is_imported
+        if assignment.assignment_id not in losable_ids or assignment.history or has_stored_label:
+            return False
         copies = (item.assignments.get(assignment.assignment_id) for item in self.generations)
         earlier = itertools.takewhile(lambda copy: copy is not assignment, copies)
-        event_ids = {copy.event_id for copy in earlier if copy and copy.label is not None}
-        return not assignment.history and bool(event_ids - {assignment.event_id})
+        return any(
+            assignment.label is None
+            or all(answer.event_id != assignment.event_id for answer in copy.list_answers())
+            for copy in earlier
+            if copy and copy.label is not None
+        )
 
     def iterate_records(self) -> Iterator[SiteRecord]:
         return itertools.chain(*(generation.records for generation in self.generations))

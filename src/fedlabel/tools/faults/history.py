@@ -185,6 +185,13 @@ def select_events(history: Iterable[Event], event_type: type[E]) -> list[E]:
     return [event for event in history if isinstance(event, event_type)]
 
 
+def list_losable_ids(history: Sequence[Event], site: str) -> set[str]:
+    """Return the assignments of `site` with a save between a backup and its restore."""
+    restores = [item for item in select_events(history, SiteRestore) if item.site == site]
+    saves = (save for save in select_events(history, LabelSave) if save.site == site)
+    return {save.assignment_id for save in saves if any(map(save.overlaps, restores))}
+
+
 def list_erased_assignments(history: Iterable[Event]) -> set[tuple[str, str]]:
     return {(erasure.site, erasure.assignment_id) for erasure in select_events(history, Erasure)}
 

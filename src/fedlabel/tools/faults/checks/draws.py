@@ -9,8 +9,10 @@ from fedlabel.storage.pool.interface import Frame
 from fedlabel.tools.faults.evidence import CommittedDraw, Evidence, index_weights
 from fedlabel.tools.faults.history import (
     Event,
+    LabelSave,
     SkippedImport,
     list_erased_assignments,
+    list_losable_ids,
     select_events,
 )
 
@@ -25,7 +27,7 @@ def check_draws(evidence: Evidence, history: Sequence[Event]) -> Iterator[str]:
         yield from (f"{name} drew unit {key} {n} times" for key, n in counts.items() if n > 1)
         for item in draws:
             yield from _check_slots(name, item)
-        yield from _check_assignments(evidence, name, list_erased_assignments(history))
+        yield from _check_assignments(evidence, name, history)
         padded = (draw for draw in site.list_stored_draws() if draw.is_padded)
         padded_ids = {key for draw in padded for key in index_weights(draw)}
         for skip in select_events(history, SkippedImport):
@@ -46,9 +48,11 @@ def _check_slots(name: str, item: CommittedDraw) -> Iterator[str]:
         yield f"{prefix} has the unplanned weights {sorted(weights)}"
 
 
-def _check_assignments(
-    evidence: Evidence, name: str, erased: set[tuple[str, str]]
-) -> Iterator[str]:
+def _check_assignments(evidence: Evidence, name: str, history: Sequence[Event]) -> Iterator[str]:
+    erased, losable_ids = list_erased_assignments(history), list_losable_ids(history, name)
+    saves = (save for save in select_events(history, LabelSave) if save.site == name)
+    imported_frames = {(save.assignment_id, save.features) for save in saves if save.features}
+
     def identify_frame(frame: Frame) -> str:
         assignment_id = format_assignment_id(frame.unit)
         return assignment_id if (name, assignment_id) in erased else frame.frame_id
@@ -67,7 +71,11 @@ def _check_assignments(
     for record in stored:
         if record.round_index is not None and record.budget_day is not None:
             frame = record.frame
-            if record.expert is None and record.label is not None:
+            if (
+                record.is_imported
+                and evidence.sites[name].has_lost_label(record, losable_ids)
+                and (record.assignment_id, tuple(frame.features.tolist())) in imported_frames
+            ):
                 frame = drawn_frames.get(frame.unit, frame)  # An import may name another frame.
             assigned.add((identify_frame(frame), record.round_index, record.budget_day))
         expected = weights.get(record.assignment_id, FULL_WEIGHT)

@@ -17,6 +17,7 @@ from fedlabel.tools.faults.history import (
     SiteRestore,
     Upload,
     list_erased_assignments,
+    list_losable_ids,
     select_events,
 )
 
@@ -79,6 +80,7 @@ class _VersionCheck:
         self._trained_versions = training.trained_versions
         self._find_due_version = _create_version_bound(evidence.transitions, history)
         self._restores = select_events(history, SiteRestore)
+        self._losable_ids = {name: list_losable_ids(history, name) for name in evidence.sites}
         self._received_versions = {
             name: {item.published_version for item in evidence.list_received(name)}
             for name in evidence.sites
@@ -103,9 +105,7 @@ class _VersionCheck:
         site, reported = save.site, assignment.first_model_version
         if assignment.is_retired and self._may_be_retired(save):
             return
-        has_lost_label = self._evidence.sites[site].has_lost_label(assignment)
-        is_imported = assignment.round_index is None or has_lost_label
-        first_time = (saves[0] if is_imported else save).end_time
+        first_time = (saves[0] if assignment.round_index is None else save).end_time
         is_restored = any(r.site == site and r.end_time > first_time for r in self._restores)
         # A restore may have lost a replacement that had been trained on.
         labels = {item.label for item in saves} if is_restored else {assignment.label}
@@ -113,6 +113,14 @@ class _VersionCheck:
         version = min(itertools.chain(*versions), default=math.inf)
         due_version, received = self._find_due_version(save), self._received_versions[site]
         is_evicted = self._evidence.sites[site].is_evicted
+        has_lost_label = self._evidence.sites[site].has_lost_label(
+            assignment, self._losable_ids[site]
+        )
+        if has_lost_label and not is_restored:  # The earliest version may be the lost label's.
+            if reported is None and (is_evicted or not due_version):
+                return
+            if reported is not None and reported in versions[0]:
+                version = reported
         if due_version and version > due_version and (due_version in received or not is_evicted):
             yield f"is missing from version {due_version}"
         elif is_restored:  # The site may not know of the first version, and report a later one.

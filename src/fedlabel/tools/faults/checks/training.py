@@ -27,6 +27,7 @@ from fedlabel.tools.faults.history import (
     LabelSave,
     SiteRestore,
     list_erased_assignments,
+    list_losable_ids,
     select_events,
 )
 
@@ -73,6 +74,7 @@ class TrainingReplay:
             if isinstance(item, Claim | LabelSave) and item.features
         }
         self._erased = list_erased_assignments(history)
+        self._history = history
         self._site_sums = defaultdict[int, list[np.ndarray]](list)
         self._active: dict[str, _ActiveLabel] = {}
         self._paid_ids: set[str] = set()
@@ -86,15 +88,18 @@ class TrainingReplay:
         for name, site in evidence.sites.items():
             self._active, self._has_full_budget = {}, {}
             self._weights, exempt_ids = evidence.index_weights(name), set[str]()
+            losable_ids = list_losable_ids(self._history, name)
             for generation in site.generations:
+                lost_ids = set[str]()
                 stored_ids = {
                     key for key in generation.assignments if (name, key) not in self._erased
                 }
                 for key, stored in generation.assignments.items():
                     # An import can bring a unit back that a restore has lost, with another frame.
-                    is_lost = stored.round_index is None or site.has_lost_label(stored)
-                    if key in self._weights and is_lost:
+                    if key in self._weights and stored.round_index is None:
                         stored_ids.discard(key)
+                    if key in self._weights and site.has_lost_label(stored, losable_ids):
+                        lost_ids.add(key)
                     features = tuple(stored.frame.features.tolist())
                     if (
                         name in self._restored_sites
@@ -102,7 +107,7 @@ class TrainingReplay:
                     ):
                         self._features[name, key] = features
                 for record in generation.records:
-                    self._apply_record(name, record, stored_ids)
+                    self._apply_record(name, record, stored_ids, lost_ids)
                 # A restore charges these units for the steps that it may have lost.
                 exempt_ids |= generation.assignments.keys() - self._has_full_budget.keys()
             for key, is_full in self._has_full_budget.items():
@@ -116,7 +121,10 @@ class TrainingReplay:
             if len(opened) and not np.array_equal(np.sum(self._site_sums[index], axis=0), opened):
                 yield f"the training sum of entry {index} is not that of the recorded labels"
 
-    def _apply_record(self, name: str, record: SiteRecord, stored_ids: set[str]) -> None:
+    def _apply_record(
+        self, name: str, record: SiteRecord, stored_ids: set[str], lost_ids: set[str]
+    ) -> None:
+        """Remove each unit that gets a new label from `lost_ids`, whose labels a sum may omit."""
         if isinstance(record, SnapshotRecord):
             self._active = _convert_accounts(record.ledger.labels)
         if not isinstance(record, EntryRecord):
@@ -136,9 +144,10 @@ class TrainingReplay:
                 budget = compute_budgets(step.during.get_federation().privacy)[Purpose.TRAINING]
                 for key, row in _convert_accounts(new_labels).items():
                     self._has_full_budget.setdefault(key, row.remaining_charge >= budget)
+                    lost_ids.discard(key)
                 exhausted_ids = self._add_labels(new_labels, _MIN_TRAINABLE_SHARE * budget)
                 # Only the record tells from which step on a label was erased, or lost by a restore.
-                skipped_ids = self._active.keys() - stored_ids
+                skipped_ids = self._active.keys() - (stored_ids - lost_ids)
                 if name not in self._restored_sites:
                     skipped_ids = {key for key in skipped_ids if (name, key) in self._erased}
                 skipped_ids -= set(map(format_assignment_id, paid.units.tolist()))
