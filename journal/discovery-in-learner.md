@@ -110,5 +110,7 @@ The paired runs show no larger leak with the index, but they are too few to excl
   exceed what any one site has slots for.
 - **A late defect within seven working days.** At 1e-4 of `faint`'s arrivals, it has about 200 units by then, in two fits.
 - **Full size.** A fit's sum takes about 3 µs for each unit of 48 features, at the site server, and only the prefetch hides that. Workers assign all frames again after
-  each fit. A cache of residuals would remove most of both.
+  each fit. A cache of residuals would remove most of both. At 360M frames on 28 machines, the first round took 52.6 s with the index and 53 s
+  without it, and seven later ones 1.5 to 2.2 s. That run reached only the steps that fit cells. In the timing audit, with three sites on four cores, the fits'
+  median work was 6 s at the site that received uploads and 0.8 s at the others, against a hold of 5.9 s. The pool's steps alone named that site in 61% of 126 trials (LEAK-5).
 - `assemblies` has no complete run. With `region_test_share`, it had 30 after five working days. The embedding scenarios and absences were not measured.
