@@ -50,3 +50,45 @@ Times are the median work of the first label step at a site that has imported 50
 |---|--:|--:|--:|--:|
 | First guess | 0.31 s | 440, 114, 211, 94 ms | Nearly always | 96% of 25 |
 | Longer hold, and the record's chunks written four at a time | 0.68 s | 511, 104, 284, 106 ms | 30% | 69% of 39 |
+| The record holds only the changes since the staged sum | 0.45 s | 225, 113, 25, 81 ms | 0 of 54 | 43% of 44 |
+
+A longer hold lost because the store's time grew with the record, and compression because the record's units are hashes. A second label step
+for imports would have cost every round an exchange. The draw and the commit then got 0.05 s and 0.08 s more, for their store writes.
+
+Reading 50,000 labels from a real store took 0.7 to 0.8 s at 64 features, 1.2 s at 192, and 3.0 to 3.7 s at 768. Importing them took 3.4, 5.5 and 14.5 s.
+So I lowered the simulated store's times in the test of the holds, from 4 to 2 s for the read and from 15 to 3 s for the write.
+
+## At 360M frames
+
+Nine sites had three machines of 4 cores each, with 100 ms to the coordinator. The limit is 0.25 s.
+
+| Run | Rounds | Median | Slowest | Before a hold doubled | First round |
+|---|--:|--:|--:|--:|--:|
+| Before staging, on one machine | 9 | 51.1 s | 56.2 s | 27.3 s | 86 s |
+| Staged | 37 | 1.77 s | 2.20 s | 1.44 s | 53 s |
+| With the longer draw and commit | 23 | 2.00 s | 2.74 s | 1.64 s | 57 s |
+
+I expected the longer holds to prevent the doubling. They did not: in both runs one machine's store overran the commit's hold twice within the first rounds.
+The last run's median round:
+
+| Exchange | Ready: half | All | Replied: half | All | Last to be ready | Last to reply |
+|---|--:|--:|--:|--:|---|---|
+| Labels | 0.069 | 0.121 | 0.562 | 0.620 | site_7: workers | site_8: staging |
+| Draw | 0.138 | 0.199 | 0.522 | 0.523 | site_7: store | site_0: workers |
+| Commit | 0.144 | 0.208 | 0.464 | 0.817 | site_6: store | site_6: its doubled hold |
+
+| Seconds | Coordinator and its store | Computing | Sending | Disk | Store | Workers | Staging | Hold | Other sites |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| All three | 0.039 | 0.046 | 0.266 | 0.007 | 0.152 | 0.058 | 0.067 | 0.965 | 0.398 |
+
+Without holds, those exchanges would take 0.73 s. `fedlabel demo` took 145 s on 32 idle cores, against 161 s before and a target of 114 s.
+
+## What is left
+
+- **A round of 1 s** needs one exchange less, or holds near the median work. The holds cover the store's slowest writes, whose 99th percentile in the audit is five to eight times
+  their median. Making those writes before the tick would remove the cause.
+- **A first round of 30 s.** It has about 25 exchanges, each with a hold of 1 to 2 s. It needs fewer of them, since the scans are not the cost.
+- **Daily batches** take 14 to 20 s, because their further label sums, and the pool's sums after them, follow the tick.
+- **Two cases that a review named, and nobody has measured.** A server that takes over stages within the same 1.2 s. Corrections that waited for the tick
+  all commit during the label step. Either might overrun a hold.
+- **An overloaded site** was not audited: its run had no result after 25 minutes.
