@@ -58,6 +58,10 @@ for imports would have cost every round an exchange. The draw and the commit the
 Reading 50,000 labels from a real store took 0.7 to 0.8 s at 64 features, 1.2 s at 192, and 3.0 to 3.7 s at 768. Importing them took 3.4, 5.5 and 14.5 s.
 So I lowered the simulated store's times in the test of the holds, from 4 to 2 s for the read and from 15 to 3 s for the write.
 
+The last audits are in docs/audits.md. Two of their 20 clusters had not finished in time and are left out, and they may have been the slowest. In the other 18,
+servers changed a hold's factor 86 times. With erasures, the barrier's hold was long in 77% of the busy site's replies, and in 50% of the other two sites'.
+The audit's guess does not gain from that, because both suspects are busy half of the time and a factor lasts 96 rounds. The third site is never busy.
+
 ## At 360M frames
 
 Nine sites had three machines of 4 cores each, with 100 ms to the coordinator. The limit is 0.25 s.
