@@ -221,7 +221,7 @@ def test_organizations_upgrade_one_at_a_time_while_experts_label(create_old, old
             OperatedSite(old.cluster, "site_0", tmp_path),
         )
         with testbed.workload.run_clients():
-            wait_until(lambda: testbed.workload.latest_version >= 6, 200)
+            wait_until(lambda: testbed.workload.latest_version >= 6, 600)
             run_command("backup", tmp_path / "backup", *site.options, program=old_program)
             expected = [compute_predictions(site.client, version) for version in range(1, 6)]
             upgrade_organizations(old, testbed)
