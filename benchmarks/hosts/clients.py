@@ -1,10 +1,12 @@
-"""The uploads and simulated experts of one site, in a deployment from `benchmarks.hosts.layout`.
+"""The uploads and simulated experts of a deployment from `benchmarks.hosts.layout`.
 
-Run these commands on a machine that will not be destroyed.
+Run each command as COUNT processes, numbered by INDEX, on machines that will not be destroyed.
 """
 
 import contextlib
+import copy
 import math
+import random
 import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -14,7 +16,8 @@ import click
 import numpy as np
 from msgspec.structs import replace
 
-from benchmarks.hosts.layout import create_workload, directory_argument, frames_option
+from benchmarks.hosts.layout import EXPERT_COUNT, directory_argument, read_workload
+from benchmarks.hosts.timetable import sleep_until, timetable_options
 from fedlabel.client import Client
 from fedlabel.errors import EarlyClaimError, NotFoundError, UnavailableError
 from fedlabel.operations.cluster.local import LocalCluster
@@ -25,35 +28,39 @@ from fedlabel.tools.faults.clients import Clients
 
 UPLOAD_ROWS = 1_000_000
 UPLOADS_PER_ROUND = 10
-EXPERT_COUNT = 6
-EXPERT_PAUSE_SECONDS = 0.04
+EXPERT_PAUSE_SECONDS = 0.2
+"""While the clock skips. At real speed, experts pause for `IDLE_PAUSE_SECONDS`."""
+IDLE_PAUSE_SECONDS = 3.0
 MAX_DAY = 10**6
 """This machine does not know the simulated date, so the checker uses that of the stored claim."""
 main = click.Group(help=__doc__)
+share_option = click.option("--share", type=(int, int), default=(0, 1), metavar="INDEX COUNT")
 
 
-def find_site_frames(cluster, site, frame_count):
-    """Return the workload, and the range of the frames of `site`."""
-    names = cluster.federation.site_names
-    workload = create_workload(frame_count, len(names))
-    bounds = np.cumsum([0, *workload.list_site_frame_counts()]).tolist()
-    return workload, range(*bounds[names.index(site) :][:2])
+def list_site_frames(cluster):
+    """Return the range of the frames of each site."""
+    bounds = np.cumsum([0, *read_workload(cluster.directory).list_site_frame_counts()]).tolist()
+    return dict(zip(cluster.federation.site_names, map(range, bounds, bounds[1:]), strict=True))
 
 
 @main.command("load")
 @directory_argument
-@click.argument("site")
-@frames_option
-def load_site(directory, site, frames):
-    """Upload the frames of SITE."""
-    cluster = LocalCluster(directory)
-    workload, rows = find_site_frames(cluster, site, frames)
+@share_option
+def load_sites(directory, share):
+    """Upload the frames of all sites, which progress at the same relative rate."""
+    cluster, workload = LocalCluster(directory), read_workload(directory)
+    files = sorted(
+        (start / len(rows), site, rows[start : start + UPLOAD_ROWS])
+        for site, rows in list_site_frames(cluster).items()
+        for start in range(0, len(rows), UPLOAD_ROWS)
+    )
 
-    def upload_file(first):
-        upload_frames(operator, workload, first, min(UPLOAD_ROWS, rows.stop - first))
+    def upload_file(_, site, rows):
+        clients = Clients(cluster, events.HistoryFile(directory / "load.jsonl"), site)
+        clients.call(lambda operator: upload_frames(operator, workload, rows.start, len(rows)))
 
-    with cluster.create_site_client(site) as operator, ThreadPoolExecutor(4) as executor:
-        list(executor.map(upload_file, rows[::UPLOAD_ROWS]))
+    with ThreadPoolExecutor(2) as executor:
+        list(executor.map(lambda file: upload_file(*file), files[share[0] :: share[1]]))
 
 
 def claim_without_waiting(expert):
@@ -63,13 +70,36 @@ def claim_without_waiting(expert):
 
 
 class SiteClients:
-    def __init__(self, cluster, history, site, frame_count):
+    def __init__(self, cluster, history, site, timetable):
+        self.workload, rows = read_workload(cluster.directory), list_site_frames(cluster)[site]
+        with cluster.create_site_client(site) as client:
+            tokens = [client.add_account(f"expert_{i}", replace=True) for i in range(EXPERT_COUNT)]
+        description = replace(cluster.description.get_site(site), expert_tokens=tokens)
+        cluster = copy.copy(cluster)
+        cluster.description = replace(cluster.description, sites=[description])
         self.clients, self.record = Clients(cluster, history, site), history.append_event
-        self.workload, rows = find_site_frames(cluster, site, frame_count)
         self.row_count = math.ceil(len(rows) * ARRIVAL_SHARE / UPLOADS_PER_ROUND)
-        self.site, self.first_frame, self.upload_count = site, frame_count + rows.start, 0
+        self.site, self.first_frame = site, self.workload.frame_count + rows.start
+        self.timetable, self.upload_count, self.claim_times = timetable, 0, [0.0] * EXPERT_COUNT
+
+    def run_until(self, end_time):
+        for index in range(EXPERT_COUNT):
+            self.clients.start_loop(partial(self.label_frame, index), EXPERT_PAUSE_SECONDS)
+        for action in self.upload_new_batch, self.read_privacy, self.read_model:
+            self.clients.start_loop(action, self.timetable.period_seconds / UPLOADS_PER_ROUND)
+        sleep_until(end_time)
+        self.clients.join_loops()
+        # A site accepts a repeated upload only if it has lost frames.
+        for index in range(self.upload_count):
+            self.upload_batch(index)
+        self.read_privacy(is_final=True)
 
     def label_frame(self, index):
+        now = time.time()
+        is_due = now - self.claim_times[index] > IDLE_PAUSE_SECONDS * random.uniform(1, 2)
+        if not (is_due or self.timetable.is_skipping(now)):
+            return
+        self.claim_times[index] = now
         *times, item = self.clients.call(claim_without_waiting, index)
         details = (item["assignment_id"], item["frame_id"], tuple(item["features"])) if item else ()
         self.record(events.Claim(*times, self.site, f"expert_{index}", *details, end_day=MAX_DAY))
@@ -101,28 +131,18 @@ class SiteClients:
 
 @main.command("run")
 @directory_argument
-@click.argument("site")
 @click.argument("end_time", type=float)
 @click.argument("history_file", type=Path)
-@frames_option
-def run_clients(directory, site, end_time, history_file, frames):
+@share_option
+@timetable_options
+def run_clients(directory, end_time, history_file, share, timetable):
     """Label and upload until the Unix time END_TIME, which must follow the last round."""
-    cluster = LocalCluster(directory)
-    with cluster.create_site_client(site) as operator:
-        tokens = [operator.add_account(f"expert_{i}", replace=True) for i in range(EXPERT_COUNT)]
-    description = replace(cluster.description.get_site(site), expert_tokens=tokens)
-    cluster.description = replace(cluster.description, sites=[description])
-    load = SiteClients(cluster, events.HistoryFile(history_file), site, frames)
-    for index in range(EXPERT_COUNT):
-        load.clients.start_loop(partial(load.label_frame, index), EXPERT_PAUSE_SECONDS)
-    for action in load.upload_new_batch, load.read_privacy, load.read_model:
-        load.clients.start_loop(action, 0.9)
-    time.sleep(end_time - time.time())
-    load.clients.join_loops()
-    # A site accepts a repeated upload only if it has lost frames.
-    with ThreadPoolExecutor(4) as executor:
-        list(executor.map(load.upload_batch, range(load.upload_count)))
-    load.read_privacy(is_final=True)
+    cluster, history = LocalCluster(directory), events.HistoryFile(history_file)
+    names = cluster.federation.site_names[share[0] :: share[1]]
+    sites = [SiteClients(cluster, history, name, timetable) for name in names]
+    sleep_until(timetable.start_time)
+    with ThreadPoolExecutor(len(sites)) as executor:
+        list(executor.map(lambda site: site.run_until(end_time), sites))
 
 
 if __name__ == "__main__":

@@ -2,19 +2,22 @@
 
     python -m benchmarks.hosts.layout DIRECTORY COORDINATOR_HOST SITE_HOST...
 
-Each site takes three hosts. Copy its directory to them, and run `fedlabel serve` there. The other
-modules of this package run on any machine with a copy of all of DIRECTORY.
+Each site has at least three hosts, which it shares with other sites if there are too few. The other
+modules of this package run on any machine with a copy of DIRECTORY.
 """
 
-import itertools
+import contextlib
+import io
 import json
-import subprocess
-import sys
+import math
+from collections import Counter
 from pathlib import Path
 
 import click
+import msgspec
 from msgspec.structs import replace
 
+from fedlabel.cli.main import root_command
 from fedlabel.core.federation import Member
 from fedlabel.operations.cluster.local import LocalCluster
 from fedlabel.operations.cluster.spec import (
@@ -24,37 +27,52 @@ from fedlabel.operations.cluster.spec import (
     write_description,
 )
 from fedlabel.operations.deployment.credentials import CLIENT_FILE_NAME
-from fedlabel.storage.node.clock import ClockSetting
+from fedlabel.operations.deployment.membership import install_federation
+from fedlabel.operations.deployment.organization import Organization
+from fedlabel.storage.node.clock import ClockSetting, write_clock_file
 from fedlabel.storage.node.federation_file import read_federation, write_federation
-from fedlabel.tools.benchmark import workload
 from fedlabel.tools.benchmark.schedule import MIDNIGHT, ROUND_SECONDS, create_calendar
+from fedlabel.tools.benchmark.workload import CLASSES, Workload
 
-HOSTS_PER_SITE = 3
+EXPERT_COUNT = 6
+MIN_HOST_COUNT = 3
+FIXED_PORT_COUNT = 11
+"""For two servers and three store members. Each worker has one more."""
+WORKLOAD_FILE_NAME = "workload.json"
 IDENTITY_FIELDS = "name", "masking_key", "ca_certificate", "expert_count"
-FRAME_COUNT = 360_000_000
 directory_argument = click.argument("directory", type=click.Path(exists=True, path_type=Path))
-frames_option = click.option("--frames", default=FRAME_COUNT, help="At all sites.")
 
 
-def create_workload(frame_count: int, site_count: int) -> workload.Workload:
-    return workload.Workload(
-        frame_count, site_count=site_count, has_float_features=True, size_exponent=0.35
-    )
+def read_workload(directory: Path) -> Workload:
+    return msgspec.json.decode((directory / WORKLOAD_FILE_NAME).read_bytes(), type=Workload)
+
+
+def get_clock_file(directory: Path, host: str) -> Path:
+    return directory / f"clock-{host}.json"
 
 
 def run_command(directory: Path, line: str) -> None:
-    command = [sys.executable, "-m", "fedlabel", *line.split()]
-    subprocess.run(command, cwd=directory, check=True, stdout=subprocess.DEVNULL)
+    with contextlib.chdir(directory), contextlib.redirect_stdout(io.StringIO()):
+        root_command.main(line.split(), standalone_mode=False)
 
 
-def declare_calendars(members: tuple[Member, ...]) -> tuple[Member, ...]:
-    counts = create_workload(FRAME_COUNT, len(members))
-    return tuple(
-        replace(
-            create_calendar(member.expert_count, frame_count),
-            **{field: getattr(member, field) for field in IDENTITY_FIELDS},
-        )
-        for member, frame_count in zip(members, counts.list_site_frame_counts(), strict=True)
+def place_sites(frame_counts: list[int], hosts: tuple[str, ...]) -> list[list[str]]:
+    """Return the hosts of each site's workers. Hosts get about equally many nodes and frames."""
+    max_worker_frames = sum(frame_counts) / len(hosts) / 2
+    loads, placements = Counter(dict.fromkeys(hosts, 0.0)), []
+    for frame_count in frame_counts:
+        count = min(len(hosts), max(MIN_HOST_COUNT, math.ceil(frame_count / max_worker_frames)))
+        placements.append(sorted(hosts, key=loads.__getitem__)[:count])
+        for index, host in enumerate(placements[-1]):
+            frame_share = frame_count / count / sum(frame_counts)
+            loads[host] += frame_share + (index < MIN_HOST_COUNT) / len(frame_counts)
+    return placements
+
+
+def declare_calendar(member: Member, frame_count: int) -> Member:
+    return replace(
+        create_calendar(member.expert_count, frame_count),
+        **{field: getattr(member, field) for field in IDENTITY_FIELDS},
     )
 
 
@@ -71,41 +89,53 @@ def describe_deployment(directory: Path, site_names: list[str]) -> None:
     write_description(directory, description)
 
 
-@click.command(help=__doc__)
+def add_clock_files(cluster: LocalCluster) -> None:
+    for config in list(cluster.configs.values()):
+        clock_file = get_clock_file(cluster.directory, config.host)
+        cluster.update_config(replace(config, clock_file=clock_file))
+        write_clock_file(clock_file, ClockSetting(MIDNIGHT - ROUND_SECONDS))
+
+
+@click.command(help=__doc__, context_settings={"show_default": True})
 @click.argument("directory", type=click.Path(path_type=Path))
 @click.argument("coordinator_host")
 @click.argument("site_hosts", nargs=-1)
-@click.option("--workers", default=3)
-@click.option("--port", default=8440)
-def main(directory, coordinator_host, site_hosts, **options) -> None:
+@click.option("--sites", "site_count", default=9)
+@click.option("--frames", "frame_count", default=360_000_000, help="At all sites.")
+@click.option("--size-exponent", default=0.35, help="Of Zipf's law for the sites' frames.")
+@click.option("--float-features/--byte-features", "has_float_features", default=True)
+@click.option("--daily-label-budget", default=2000)
+@click.option("--port", default=8440, help="The first of consecutive ports.")
+def main(directory, coordinator_host, site_hosts, daily_label_budget, port, **options) -> None:
+    directory, workload = directory.resolve(), Workload(**options)
     directory.mkdir(parents=True)
-    port = f"--port {options['port']}"
-    run_command(
-        directory, f"coordinator init --directory alliance --host {coordinator_host} {port}"
-    )
-    names = [f"site_{index}" for index in range(len(site_hosts) // HOSTS_PER_SITE)]
-    hosts = (f"--host {host}" for host in site_hosts)
-    for name in names:
-        settings = f"--experts 13 --workers {options['workers']} {port} "
-        settings += " ".join(itertools.islice(hosts, HOSTS_PER_SITE))
-        run_command(directory, f"site init --directory {name} --name {name} {settings}")
-    classes, feature_count = workload.CLASSES, workload.Workload.feature_count
+    (directory / WORKLOAD_FILE_NAME).write_bytes(msgspec.json.encode(workload))
+    frame_counts = workload.list_site_frame_counts()
+    names = [f"site_{index}" for index in range(workload.site_count)]
+    lines = [f"coordinator init --directory alliance --host {coordinator_host} --port {port}"]
+    port += 2 * FIXED_PORT_COUNT
+    for name, hosts in zip(names, place_sites(frame_counts, site_hosts), strict=True):
+        lines.append(
+            f"site init --directory {name} --name {name} --experts {EXPERT_COUNT} "
+            f"--workers {len(hosts)} --port {port} --host {' --host '.join(hosts)}"
+        )
+        port += FIXED_PORT_COUNT + len(hosts)
+    for line in lines:
+        run_command(directory, line)
     run_command(
         directory,
         "federation create federation.toml --coordinator alliance/coordinator.toml "
-        f"--classes {','.join(classes)} --feature-count {feature_count} "
+        f"--classes {','.join(CLASSES)} --feature-count {workload.feature_count} "
+        f"--daily-label-budget {daily_label_budget} "
         + " ".join(f"{name}/{name}.member.toml" for name in names),
     )
     federation = read_federation(directory / "federation.toml")
-    federation = replace(federation, members=declare_calendars(federation.members))
-    write_federation(directory / "federation.toml", federation)
-    for name in ["alliance", *names]:
-        run_command(directory, f"federation install federation.toml --directory {name}")
+    members = tuple(map(declare_calendar, federation.members, frame_counts))
+    write_federation(directory / "federation.toml", replace(federation, members=members))
+    for name in ["alliance", *names]:  # The command would also forecast two weeks for each.
+        install_federation(Organization(directory / name), directory / "federation.toml", False)
     describe_deployment(directory, names)
-    cluster = LocalCluster(directory)
-    for config in list(cluster.configs.values()):
-        cluster.update_config(replace(config, clock_file=config.config_file.with_name("clock")))
-    cluster.set_clock(ClockSetting(MIDNIGHT - ROUND_SECONDS))
+    add_clock_files(LocalCluster(directory))
 
 
 if __name__ == "__main__":

@@ -14,6 +14,8 @@ from fedlabel.services.worker.client.pool_client import open_worker_pool
 from fedlabel.storage.node.config import Role
 from fedlabel.tools.benchmark.results import format_percentiles
 from fedlabel.tools.benchmark.setup import open_stores
+from fedlabel.tools.benchmark.time_report import format_exchanges
+from fedlabel.tools.benchmark.time_table import create_rows, parse_timings
 from fedlabel.tools.faults import history as events
 from fedlabel.tools.faults.checker import check_promises
 from fedlabel.tools.faults.evidence import Evidence, SiteEvidence
@@ -31,14 +33,47 @@ def report_rounds(files, bounds):
     for _, kind, index, *fields in (line.split() for file in files for line in file):
         if bounds[0] <= int(index) <= bounds[1]:
             lines[kind].append((index, *fields))
-    full_rounds = [line for line in lines["round"] if line[2] != "None" and line[3] == "True"]
+    full_rounds = [line for line in lines["round"] if line[3] != "None" and line[4] == "True"]
     for name, group in ("rounds", lines["round"]), ("rounds that trained and picked", full_rounds):
-        print(f"{len(group)} {name}: {format_percentiles([float(e[1]) for e in group] or [0])}")
+        seconds, byte_counts = ([float(line[i]) for line in group] or [0] for i in (2, 5))
+        megabytes = f"{np.median(byte_counts) / 1e6:.0f} MB, at most {max(byte_counts) / 1e6:.0f}"
+        print(f"{len(group)} {name}: {format_percentiles(seconds)}; median {megabytes}")
     picks, expected = (
         {(index, unit) for index, *units in lines[kind] for unit in units}
         for kind in ("picks", "expected")
     )
     print(f"{len(picks)} picks; a second scan differs in {len(picks ^ expected)}")
+
+
+@main.command("times")
+@directory_argument
+@click.argument("rounds_file", type=click.File())
+@click.argument("round_index")
+@click.argument("log_files", nargs=-1, type=click.File("rb"))
+def report_times(directory, rounds_file, round_index, log_files):
+    """Print where a round's time went. LOG_FILES have the `timing` lines of all servers' logs."""
+    cluster = LocalCluster(directory)
+    fields = next(line for line in map(str.split, rounds_file) if line[2] == round_index)
+    tick_time, seconds = float(fields[3]), float(fields[4])
+    start_time = tick_time - cluster.federation.timing.lead_seconds * (round_index != "0")
+    exchanges, replies = parse_timings(cluster, (line for file in log_files for line in file))
+    exchanges = [item for item in exchanges if item.start_time < tick_time + seconds]
+    rows = create_rows(start_time, tick_time, exchanges, replies)
+    for is_early in True, False:
+        if part := [row for row in rows if row.is_before_tick == is_early]:
+            print("Before the tick" if is_early else f"After the tick: {seconds:.3f} s")
+            print(*format_exchanges(part, 0 if is_early else seconds), sep="\n")
+
+
+@main.command("replies")
+@directory_argument
+@click.argument("history_file", type=Path)
+def export_replies(directory, history_file):
+    """Append the outbound logs of this host's site servers to HISTORY_FILE."""
+    cluster, history = LocalCluster(directory), events.HistoryFile(history_file)
+    for name in cluster.federation.site_names:
+        for event in read_replies(cluster, name):
+            history.append_event(event)
 
 
 async def read_site(cluster, name, store):
@@ -79,13 +114,12 @@ def report_operations(history, site):
 def check_history(directory, history_files):
     """Run the fault checker, on the coordinator's host while the deployment still runs.
 
-    First copy each site server's outbound log to its path under DIRECTORY.
+    HISTORY_FILES are those of the clients, of `rounds time`, and of `replies` on each host.
     """
     cluster = LocalCluster(directory)
     history = [event for path in history_files for event in events.read_history(path)]
     for name in cluster.federation.site_names:
         report_operations(history, name)
-        history += read_replies(cluster, name)
     violations = check_promises(asyncio.run(read_evidence(cluster)), history)
     message_count = len(events.select_events(history, events.SentMessage))
     print(*violations, sep="\n")

@@ -1,135 +1,115 @@
-"""Times scheduled rounds on a running deployment from `benchmarks.hosts.layout`.
+"""Runs and times scheduled rounds on a deployment from `benchmarks.hosts.layout`.
 
-Run it on every HOST with the same Unix times, while `benchmarks.hosts.clients` runs for each site.
-When a round has ended, each host fast-forwards its simulated clock to shortly before the next tick.
+Run `clock` on every host and `time` on the coordinator's, beside `benchmarks.hosts.clients`.
 """
 
 import asyncio
 import contextlib
 import itertools
-import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import click
-import numpy as np
+import psutil
 
-from benchmarks.hosts.layout import directory_argument
-from fedlabel.core.entries import list_queries
-from fedlabel.errors import NotFoundError, UnavailableError
+from benchmarks.hosts.layout import directory_argument, get_clock_file
+from benchmarks.hosts.timetable import sleep_until, timetable_options
+from fedlabel.errors import NotFoundError
 from fedlabel.operations.cluster.local import LocalCluster
 from fedlabel.services.site.rounds.state import open_site_log
-from fedlabel.services.web.concurrency import run_periodically
-from fedlabel.storage.node.clock import ClockSetting
+from fedlabel.storage.node.clock import write_clock_file
 from fedlabel.storage.node.config import Role
 from fedlabel.storage.store.etcd import open_store
-from fedlabel.tools.benchmark.schedule import MIDNIGHT, ROUND_SECONDS, RoundSchedule
+from fedlabel.tools.benchmark.schedule import RoundSchedule
 from fedlabel.tools.benchmark.verification import SiteVerifier
 from fedlabel.tools.faults.history import HistoryFile, RoundRead
 
-PERIOD_SECONDS = 30
-"""The real time between two ticks. All hosts use the same ticks, because sites wait for them."""
-FIRST_PERIOD_SECONDS = 90
-FAST_FORWARD_SECONDS = 3.0
-CLOCK_STEP_SECONDS = 15
+CLOCK_STEP_SECONDS = 0.03
+POLL_SECONDS = 0.2
+main = click.Group(help=__doc__)
 
 
 def print_event(*fields):
     print(" ".join(map(str, (f"{time.time():.2f}", *fields))) + "\n", end="", flush=True)
 
 
-def sleep_until(real_time):
-    time.sleep(max(0, real_time - time.time()))
+@main.command("clock")
+@directory_argument
+@click.argument("host")
+@timetable_options
+def run_clock(directory, host, timetable):
+    """Set the simulated clock of HOST, until killed."""
+    sleep_until(timetable.start_time)
+    previous_setting = None
+    while True:
+        if (setting := timetable.get_clock_setting(time.time())) != previous_setting:
+            write_clock_file(get_clock_file(directory, host), setting)
+        previous_setting = setting
+        time.sleep(CLOCK_STEP_SECONDS)
 
 
-def get_real_tick(start_time, round_index):
-    extra_seconds = bool(round_index) * (FIRST_PERIOD_SECONDS - PERIOD_SECONDS)
-    return start_time + (round_index + 1) * PERIOD_SECONDS + extra_seconds
-
-
-def advance_clock(cluster, host, start_time, round_index):
-    """Skip the period before a round, and then run the clock at real speed."""
-    names = [name for name, config in cluster.configs.items() if config.host == host]
-    tick, now = MIDNIGHT + round_index * ROUND_SECONDS, time.time()
-    steps = range(tick - ROUND_SECONDS + 150, tick - 150, CLOCK_STEP_SECONDS)
-    for step, offset in zip(steps, np.linspace(0, FAST_FORWARD_SECONDS, len(steps)), strict=True):
-        sleep_until(now + offset)
-        cluster.set_clock(ClockSetting(step), names)
-    offset_seconds = tick - get_real_tick(start_time, round_index)
-    cluster.set_clock(ClockSetting(offset_seconds=offset_seconds), names)
-
-
-async def check_round(verifier):
-    """Print the next round's picks, and those that a second scan of this host's shards gives."""
-    steps, site_draws = await verifier.read_round()
-    index = verifier.state.public.round_index
-    queries = [query for step in steps for query in list_queries(step.query)]
-    print_event("steps", index, len(steps), *(getattr(query, "name", "") for query in queries))
-    for site_draw in site_draws:
-        check = await verifier.check_site_draw(site_draw)
-        print_event("picks", index, *check.actual_units)
-        print_event("expected", index, *check.units)
-
-
-async def follow_site(cluster, site, host, start_time, end_time):
-    round_count = 0
-
-    async def check_rounds():
-        while (
-            verifier.state.public.round_index - bool(verifier.state.public.round) < round_count - 1
-        ):
-            await check_round(verifier)
-
-    async with open_store(cluster.configs[cluster.find_nodes(Role.SITE_SERVER, site)[0]]) as store:
-        verifier, log = SiteVerifier(cluster, site, store, host), open_site_log(store)
-        checks = asyncio.create_task(run_periodically("checking picks", check_rounds, 0.1))
-        while time.time() < end_time:
-            await asyncio.sleep(0.1)
-            with contextlib.suppress(UnavailableError):
-                head = (await log.refresh()).public
-                if (ended_count := head.round_index + (not head.round)) > round_count:
-                    round_count = ended_count
-                    arguments = cluster, host, start_time, round_count
-                    threading.Thread(target=advance_clock, args=arguments).start()
-        checks.cancel()
-
-
-def time_rounds(cluster, host, start_time, end_time):
+@main.command("time")
+@directory_argument
+@click.argument("end_time", type=float)
+@click.option("--interface", default="eth0", help="The network interface whose sent bytes count.")
+@timetable_options
+def time_rounds(directory, end_time, interface, timetable):
+    """Print each round's tick, duration, version, picks and bytes. Pause rounds at END_TIME."""
+    cluster = LocalCluster(directory)
     history = HistoryFile(cluster.directory / "history.jsonl")
+
+    def count_sent_bytes():
+        return psutil.net_io_counters(pernic=True)[interface].bytes_sent
 
     def read_round(index):
         read_time, summary = time.time(), coordinator.get_round(index)
         history.append_event(RoundRead(read_time, time.time(), index, summary["state"]))
         return summary
 
-    with contextlib.ExitStack() as stack, cluster.create_coordinator_client() as coordinator:
-        schedule = RoundSchedule(cluster, stack)
-        for index in itertools.count():
-            real_tick = get_real_tick(start_time, index)
-            sleep_until(real_tick - cluster.federation.timing.lead_seconds + 0.6)
+    def wait_for_start(index):
+        while True:
             with contextlib.suppress(NotFoundError):
-                read_round(index)
+                return read_round(index)
+            time.sleep(POLL_SECONDS)
+
+    with contextlib.ExitStack() as stack, cluster.create_coordinator_client() as coordinator:
+        schedule, previous = RoundSchedule(cluster, stack), coordinator.get_status()["rounds"]
+        coordinator.set_rounds_paused(False)
+        for index in itertools.count(previous[0]["round_index"] + 1 if previous else 0):
+            wait_for_start(index)
+            byte_count = count_sent_bytes()
+            real_tick = timetable.get_real_tick(timetable.find_tick_index(time.time()))
             delivery_time, summary = schedule.wait_for_delivery(index), read_round(index)
             outcome = summary["model_version"], summary["releases_picks"]
-            print_event("round", index, f"{delivery_time - real_tick:.3f}", *outcome)
+            times = f"{real_tick:.3f}", f"{delivery_time - real_tick:.3f}"
+            print_event("round", index, *times, *outcome, count_sent_bytes() - byte_count)
             if delivery_time > end_time:
                 coordinator.set_rounds_paused(True)
                 return
-            advance_clock(cluster, host, start_time, index + 1)
 
 
-@click.command(help=__doc__)
+async def check_site_picks(cluster, site, host):
+    async with open_store(cluster.configs[cluster.find_nodes(Role.SITE_SERVER, site)[0]]) as store:
+        verifier = SiteVerifier(cluster, site, store, host)
+        head = (await open_site_log(store).refresh()).public
+        while verifier.state.public.round_index < head.round_index - bool(head.round):
+            _, site_draws = await verifier.read_round()
+            for site_draw in site_draws:
+                check = await verifier.check_site_draw(site_draw)
+                print_event("picks", verifier.state.public.round_index, *check.actual_units)
+                print_event("expected", verifier.state.public.round_index, *check.units)
+
+
+@main.command("picks")
 @directory_argument
 @click.argument("host")
-@click.argument("start_time", type=float)
-@click.argument("end_time", type=float)
-def main(directory, host, start_time, end_time):
+def check_picks(directory, host):
+    """Print each round's picks, and those that a second scan of the shards on HOST gives."""
     cluster = LocalCluster(directory)
-    site = next(config.site for config in cluster.configs.values() if config.host == host)
-    advance_clock(cluster, host, start_time, 0)
-    if site:
-        asyncio.run(follow_site(cluster, site, host, start_time, end_time + 30))
-    else:
-        time_rounds(cluster, host, start_time, end_time)
+    workers = [cluster.configs[name] for name in cluster.find_nodes(Role.WORKER)]
+    sites = {config.site for config in workers if config.host == host}
+    with ThreadPoolExecutor(psutil.cpu_count()) as executor:
+        list(executor.map(lambda site: asyncio.run(check_site_picks(cluster, site, host)), sites))
 
 
 if __name__ == "__main__":

@@ -1,6 +1,6 @@
 """Where a round's time went, from the timing records in the logs of the cluster's nodes.
 
-The nodes share one host, so their real times are comparable.
+The clocks of the nodes' hosts must agree to within the links' delay.
 """
 
 import math
@@ -8,7 +8,7 @@ import os
 import statistics
 import tempfile
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -64,6 +64,7 @@ class _SitePath(NamedTuple):
 
 
 class _LogLine(msgspec.Struct):
+    node: str
     timing: ReplyTiming | ExchangeTiming
 
 
@@ -190,26 +191,36 @@ def create_rows(
     return list(rows.values())
 
 
+def parse_timings(
+    cluster: LocalCluster, lines: Iterable[bytes]
+) -> tuple[list[ExchangeTiming], dict[str, list[ReplyTiming]]]:
+    """Return the exchanges, and each site's replies, that the servers' log `lines` record."""
+    exchanges: list[ExchangeTiming] = []
+    replies: dict[str, list[ReplyTiming]] = {name: [] for name in cluster.federation.site_names}
+    for line in lines:
+        if b'"timing": {' in line:
+            record = msgspec.json.decode(line, type=_LogLine)
+            if isinstance(record.timing, ExchangeTiming):
+                exchanges.append(record.timing)
+            else:
+                replies[cluster.configs[record.node].site or ""].append(record.timing)
+    return exchanges, replies
+
+
 class TimingReader:
     def __init__(self, cluster: LocalCluster) -> None:
         names = cluster.find_nodes(Role.COORDINATOR) + cluster.find_nodes(Role.SITE_SERVER)
-        self._configs = [cluster.configs[name] for name in names]
+        self._cluster = cluster
         self._offsets = dict.fromkeys(names, 0)
 
     def read_round(self, start_time: float, tick_time: float) -> list[ExchangeRow]:
         """Return the exchanges of the round that began at `start_time`, and has ended since."""
-        exchanges: list[ExchangeTiming] = []
-        replies: dict[str, list[ReplyTiming]] = {item.site or "": [] for item in self._configs}
-        for config in self._configs:
-            with get_log_file(config).open("rb") as file:
-                file.seek(self._offsets[config.name])
-                lines = [line for line in file if line.endswith(b"\n")]
-            self._offsets[config.name] += sum(map(len, lines))
-            for line in lines:
-                if b'"timing": {' in line:
-                    timing = msgspec.json.decode(line, type=_LogLine).timing
-                    if isinstance(timing, ExchangeTiming):
-                        exchanges.append(timing)
-                    else:
-                        replies[config.site or ""].append(timing)
-        return create_rows(start_time, tick_time, exchanges, replies)
+        lines = [line for name in self._offsets for line in self._read_new_lines(name)]
+        return create_rows(start_time, tick_time, *parse_timings(self._cluster, lines))
+
+    def _read_new_lines(self, node_name: str) -> list[bytes]:
+        with get_log_file(self._cluster.configs[node_name]).open("rb") as file:
+            file.seek(self._offsets[node_name])
+            lines = [line for line in file if line.endswith(b"\n")]
+        self._offsets[node_name] += sum(map(len, lines))
+        return lines
