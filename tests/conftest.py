@@ -8,6 +8,7 @@ os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 import pytest
 
 from tests.support.cluster import create_test_cluster
+from tests.support.s3 import S3Server
 
 MAX_RETAINED_FILE_BYTES = 64 * 1024
 
@@ -46,3 +47,10 @@ def running_cluster(tmp_path_factory):
     """A running three-site cluster that the tests of one module share."""
     with create_test_cluster(tmp_path_factory.mktemp("running")) as cluster:
         yield cluster
+
+
+@pytest.fixture(scope="module")
+def s3_server(tmp_path_factory):
+    """A running S3 server that the tests of one module share."""
+    with S3Server(tmp_path_factory.mktemp("s3")) as server:
+        yield server

@@ -75,7 +75,7 @@ def _copy_permissions(source: Path, target: Path) -> None:
         shutil.copystat(source, target)
 
 
-def write_file(path: Path, data: bytes, mode: int = PUBLIC_MODE) -> None:
+def write_file(path: Path, data: bytes | memoryview, mode: int = PUBLIC_MODE) -> None:
     with replace_file(path, mode) as file:
         file.write(data)
 
