@@ -48,7 +48,9 @@ def read_counters(names):
 def print_usage(names, seconds):
     start = read_counters(names)
     time.sleep(seconds)
-    usage = Counter({key: (value - start[key]) / seconds for key, value in read_counters(names).items()})
+    usage = Counter(
+        {key: (value - start[key]) / seconds for key, value in read_counters(names).items()}
+    )
     for process, name in names.items():
         lines = Path(f"/proc/{process.pid}/smaps_rollup").read_text().splitlines()[1:]
         kibibytes = {line.split(":")[0]: int(line.split()[1]) for line in lines}

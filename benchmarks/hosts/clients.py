@@ -29,8 +29,8 @@ from fedlabel.tools.faults.clients import Clients
 UPLOAD_ROWS = 1_000_000
 UPLOADS_PER_ROUND = 10
 EXPERT_PAUSE_SECONDS = 0.2
-"""While the clock skips. At real speed, experts pause for `IDLE_PAUSE_SECONDS`."""
-IDLE_PAUSE_SECONDS = 3.0
+IDLE_PAUSE_SECONDS = 10.0
+"""An idle expert's mean pause. Each also asks for a frame when the clock starts to skip."""
 MAX_DAY = 10**6
 """This machine does not know the simulated date, so the checker uses that of the stored claim."""
 main = click.Group(help=__doc__)
@@ -64,9 +64,11 @@ def load_sites(directory, share):
 
 
 def claim_without_waiting(expert):
-    """The simulated clock runs faster than real time, so the announced wait is too long."""
-    with contextlib.suppress(EarlyClaimError):
+    """Return an empty assignment before the expert's turn. The announced wait is simulated time."""
+    try:
         return expert.claim_assignment(wait=False)
+    except EarlyClaimError:
+        return {}
 
 
 class SiteClients:
@@ -96,11 +98,14 @@ class SiteClients:
 
     def label_frame(self, index):
         now = time.time()
-        is_due = now - self.claim_times[index] > IDLE_PAUSE_SECONDS * random.uniform(1, 2)
-        if not (is_due or self.timetable.is_skipping(now)):
+        if now < self.claim_times[index]:
             return
-        self.claim_times[index] = now
         *times, item = self.clients.call(claim_without_waiting, index)
+        if item is None or not self.timetable.is_skipping(now):
+            skip_time = self.timetable.get_skip_time(self.timetable.find_tick_index(now) + 1)
+            self.claim_times[index] = min(
+                skip_time, now + random.uniform(0, 2 * IDLE_PAUSE_SECONDS)
+            )
         details = (item["assignment_id"], item["frame_id"], tuple(item["features"])) if item else ()
         self.record(events.Claim(*times, self.site, f"expert_{index}", *details, end_day=MAX_DAY))
         if item:

@@ -1,6 +1,7 @@
 """Summarizes a run of `benchmarks.hosts.rounds`, and checks it against the five promises."""
 
 import asyncio
+import sys
 import time
 from collections import defaultdict
 from pathlib import Path
@@ -93,19 +94,23 @@ async def read_site(cluster, name, store):
 
 async def read_evidence(cluster):
     async with open_stores(cluster) as (alliance_store, stores):
-        evidence = Evidence(dict([await read_site(cluster, *item) for item in stores.items()]))
+        sites = []
+        for name, store in stores.items():
+            sites.append(await read_site(cluster, name, store))
+            print(f"Read {name}", file=sys.stderr, flush=True)
+        evidence = Evidence(dict(sites))
         await evidence.read_alliance_log(alliance_store)
     return evidence
 
 
-def report_operations(history, site):
-    parts = []
+def report_operations(history):
     for kind in (events.Claim, events.LabelSave, events.Upload):
-        operations = [item for item in events.select_events(history, kind) if item.site == site]
-        seconds, start = max((op.end_time - op.start_time, op.start_time) for op in operations)
-        clock = time.strftime("%H:%M:%S", time.gmtime(start))
-        parts.append(f"{len(operations)} {kind.__name__}, slowest {seconds:.2f} s at {clock}")
-    print(f"{site}: {'; '.join(parts)}", flush=True)
+        if operations := events.select_events(history, kind):
+            seconds = [item.end_time - item.start_time for item in operations]
+            slowest = operations[np.argmax(seconds)]
+            clock = time.strftime("%H:%M:%S", time.gmtime(slowest.start_time))
+            summary = f"{len(operations)} {kind.__name__}: {format_percentiles(seconds)}"
+            print(f"{summary} at {slowest.site}, {clock}", flush=True)
 
 
 @main.command("promises")
@@ -118,8 +123,7 @@ def check_history(directory, history_files):
     """
     cluster = LocalCluster(directory)
     history = [event for path in history_files for event in events.read_history(path)]
-    for name in cluster.federation.site_names:
-        report_operations(history, name)
+    report_operations(history)
     violations = check_promises(asyncio.run(read_evidence(cluster)), history)
     message_count = len(events.select_events(history, events.SentMessage))
     print(*violations, sep="\n")

@@ -14,7 +14,8 @@ from fedlabel.tools.benchmark.schedule import MIDNIGHT, ROUND_SECONDS
 
 LEAD_SECONDS = 22
 """Of real speed before a tick, for the prefetch and the round's early start."""
-SKIP_SECONDS = 5
+SKIP_SECONDS = 8
+"""The skip starts slowly, so that experts on loaded hosts take their turns in time."""
 
 
 @dataclass(frozen=True)
@@ -27,10 +28,12 @@ class Timetable:
         later_seconds = self.first_period_seconds + (tick_index - 1) * self.period_seconds
         return self.start_time + LEAD_SECONDS + (later_seconds if tick_index else 0)
 
+    def get_skip_time(self, tick_index: int) -> float:
+        return self.get_real_tick(tick_index) - LEAD_SECONDS - SKIP_SECONDS
+
     def find_tick_index(self, real_time: float) -> int:
         """Return the tick that the clock is skipping to, or around which it runs at real speed."""
-        first_skip_time = self.get_real_tick(1) - LEAD_SECONDS - SKIP_SECONDS
-        return max(0, 1 + int((real_time - first_skip_time) // self.period_seconds))
+        return max(0, 1 + int((real_time - self.get_skip_time(1)) // self.period_seconds))
 
     def is_skipping(self, real_time: float) -> bool:
         return real_time < self.get_real_tick(self.find_tick_index(real_time)) - LEAD_SECONDS
@@ -42,7 +45,7 @@ class Timetable:
             return ClockSetting(offset_seconds=tick - real_tick)
         previous_real_tick = self.get_real_tick(index - 1)
         skipped_seconds = ROUND_SECONDS - (real_tick - previous_real_tick)
-        remaining_share = (real_tick - LEAD_SECONDS - real_time) / SKIP_SECONDS
+        remaining_share = 1 - (1 - (real_tick - LEAD_SECONDS - real_time) / SKIP_SECONDS) ** 2
         return ClockSetting(offset_seconds=tick - real_tick - remaining_share * skipped_seconds)
 
 
@@ -54,7 +57,7 @@ def timetable_options(command):
     """Pass a `timetable` to `command`. All hosts must get the same values."""
 
     @click.option("--start-time", type=float, required=True, help="In Unix time.")
-    @click.option("--period-seconds", default=36.0, help="The real time between two ticks.")
+    @click.option("--period-seconds", default=38.0, help="The real time between two ticks.")
     @click.option("--first-period-seconds", default=120.0)
     @functools.wraps(command)
     def run_command(start_time, period_seconds, first_period_seconds, **arguments):
