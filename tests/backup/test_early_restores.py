@@ -109,7 +109,7 @@ async def test_backup_of_another_federation_is_refused(is_store_lost):
         await restore.check_federation((), known_keys)
     if not is_store_lost:
         with pytest.raises(InvalidInputError, match="another federation"):
-            await restore.select_newer_copy(Manifest("0123", ()), {})
+            await restore.select_newer_copy(Manifest("0123", ()), {}, {})
 
 
 RESUMING_FILE_XFAIL = pytest.mark.xfail(

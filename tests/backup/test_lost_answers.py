@@ -11,7 +11,13 @@ from fedlabel.services.site.labels.corrections import Correction, correct_label
 from fedlabel.storage.pool.interface import Frame
 from tests.support.charges import RecordObserver, run_round
 from tests.support.protocol import create_alliance, create_member, get_label_versions, has_query
-from tests.support.restores import create_backup, list_trained_units, restore_backup, start_alliance
+from tests.support.restores import (
+    copy_events,
+    create_backup,
+    list_trained_units,
+    restore_backup,
+    start_alliance,
+)
 
 
 async def test_restore_of_a_newer_answer_without_a_class_ends_training_on_the_old_class():
@@ -67,16 +73,58 @@ async def test_review_stays_trainable_if_the_store_is_lost_during_a_label_step(s
     assert reviews[1].frame.unit in list_trained_units(observer.answers["a"])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LOSS-17: only the store has labels")
 async def test_label_saved_after_the_backup_survives_the_loss_of_the_store():
     alliance = create_alliance()
     observer, site = RecordObserver(alliance), alliance.sites["a"]
     await run_round(alliance)
     backup, claim = await create_backup(site), await site.queue.claim("expert")
     await site.queue.save_label(claim.assignment_id, "expert", 1)
-    await restore_backup(site, backup, replica=observer.replicas["a"])
+    records = await copy_events(site)
+    await restore_backup(site, backup, replica=observer.replicas["a"], copied_records=records)
     await alliance.driver.check_site("a")
     assert (await site.queue.get_assignment(claim.assignment_id)).label == 1
+    await observer.run_rounds(1)
+    assert claim.frame.unit in list_trained_units(observer.answers["a"])
+
+
+@pytest.mark.parametrize("has_replica", [True, False])
+@pytest.mark.parametrize("is_copy_behind", [True, False])
+async def test_copied_labels_get_no_second_budget(has_replica, is_copy_behind):
+    """A copy that is behind has labels without the publications of the lost rounds."""
+    alliance, observer, site, _ = await start_alliance()
+    backup = await create_backup(site)
+    await observer.run_rounds(3)
+    await alliance.finish_queues()
+    records, (expected, _) = await copy_events(site), await site.queue.list_labels()
+    await observer.run_rounds(3)
+    if not is_copy_behind:
+        records, (expected, _) = await copy_events(site), await site.queue.list_labels()
+    replica = observer.replicas["a"] if has_replica else None
+    await restore_backup(site, backup, replica=replica, copied_records=records)
+    await observer.run_rounds(3)
+    for item in expected:
+        saved = await site.queue.get_assignment(item.assignment_id)
+        assert (saved.label, saved.history) == (item.label, ())
+        assert item.first_model_version in (None, saved.first_model_version)
+        assert saved.first_model_version or not has_replica
+        await correct_label(site.store, Correction(item.assignment_id, 1 - item.label, "name", 0))
+    await observer.run_rounds(3)
+    await observer.check_spend(site)
+
+
+async def test_labels_that_an_earlier_restore_missed_get_no_second_budget():
+    alliance, observer, site, _ = await start_alliance()
+    backup = await create_backup(site)
+    await observer.run_rounds(1)
+    labels, records = (await alliance.finish_queues())["a"], await copy_events(site)
+    await observer.run_rounds(3)
+    await restore_backup(site, backup)
+    await observer.run_rounds(1)
+    replica, backup = observer.replicas["a"], await create_backup(site)
+    await restore_backup(site, backup, replica=replica, copied_records=records)
+    await observer.run_rounds(3)
+    assert (await site.queue.get_assignment(labels[0].assignment_id)).label == labels[0].label
+    await observer.check_spend(site)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="LOSS-17: it is in no later sum")

@@ -311,7 +311,7 @@ async def test_erasure_continues_while_the_disk_of_its_server_is_full(site, monk
     monkeypatch.setattr(erased_units, "write_checked_file", write_file)
     try:
         async with open_eraser(site) as pool_eraser:
-            eraser = Eraser(site.config, site.store, pool_eraser)
+            eraser = Eraser(site.config, site.store, pool_eraser, mock.AsyncMock())
             await eraser.start_erasure(unit, "operator", 0.0)
             await eraser._advance_erasures(mock.AsyncMock())
             assert (await site.read_manifest()).count_frames() < 200

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 
-import pytest
 from pyarrow import csv
 
 from fedlabel.errors import NotFoundError
@@ -40,7 +39,6 @@ async def find_unit(cluster, site_name, frame_id):
     return frame.unit
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LEAK-33: only the store has its id")
 def test_frame_of_a_lost_import_keeps_its_unit(running_cluster, tmp_path):
     site, table = OperatedSite(running_cluster, "site_1", tmp_path), create_labeled_table(1, 0)
     csv.write_csv(table, label_file := tmp_path / "a.csv")

@@ -42,7 +42,7 @@ async def test_skipped_records_are_named_and_all_others_are_merged():
     await site.store.commit({}, {"models/approval": b"corrupt"})
     restore = StagedRestore(backup, await create_backup(site), skips_unreadable_labels=True)
     await restore.staging.commit({}, {"models/approval": b"other"})
-    await restore.select_newer_copy(Manifest("backup", ()), {})
+    await restore.select_newer_copy(Manifest("backup", ()), {}, {})
     await restore.write_store(site.store, 1, None)
     assert {corrupt_key, "models/approval"} <= restore.unreadable.reasons.keys()
     labels, _ = await site.queue.list_labels(limit=1000)

@@ -1,9 +1,11 @@
 """Random orders of label operations, backups and restores, compared with a reference model."""
 
+import asyncio
 import contextlib
 import copy
 import itertools
 import random
+import shutil
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -13,6 +15,7 @@ import pytest
 from benchmarks.support.queues import queue_assignments
 from fedlabel.errors import ConflictError, UnavailableError
 from fedlabel.operations.backup.store import restore_store
+from fedlabel.services.site.event_replication import EventReplicator, read_worker_copies
 from fedlabel.services.site.labels import imports, log
 from fedlabel.services.site.labels.assignments import iterate_assignments
 from fedlabel.services.site.labels.corrections import Correction, correct_label
@@ -21,6 +24,7 @@ from fedlabel.services.site.labels.tombstones import remove_erased_bodies, write
 from fedlabel.services.site.queue.labeling import LabelingQueue
 from fedlabel.services.site.queue.picks import cancel_unanswered_picks
 from fedlabel.services.web.fencing import FencedStore
+from fedlabel.services.worker import event_copy
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.store.interface import Item, iterate_items
 from tests.support.labels import publish_version
@@ -224,6 +228,96 @@ class Site:
             self.start_servers()
 
 
+class LocalLinks:
+    """Calls the databases of two workers directly."""
+
+    def __init__(self, directory):
+        self.directory, self.are_workers_down = directory, False
+        self.databases = {name: event_copy.EventDatabase(directory / name) for name in "ab"}
+
+    def list_worker_names(self):
+        return list(self.databases)
+
+    def get_worker_hosts(self):
+        return dict.fromkeys(self.databases, "host")
+
+    async def call(self, worker, path, message, *_):
+        if self.are_workers_down:
+            raise UnavailableError(f"worker {worker} is down")
+        database = self.databases[worker]
+        return await {
+            event_copy.EVENTS_WRITE_PATH: database.write_records,
+            event_copy.EVENTS_ERASE_PATH: database.erase_records,
+            event_copy.EVENTS_MISSING_PATH: database.find_missing,
+            event_copy.EVENTS_READ_PATH: database.read_records,
+        }[path](message)
+
+
+class ReplicatedSite(Site):
+    """`copied_model` is what the workers hold. No background pass runs unless a step says so."""
+
+    def __init__(self, seed, directory):
+        self.links, self.copied_model = LocalLinks(directory), {}
+        super().__init__(seed)
+
+    def start_servers(self):
+        self.servers, self.replicators = [], []
+        for _ in range(2):
+            store = FencedStore(self.store)
+            replicator = EventReplicator(self.store, self.links)
+
+            async def commit(expected, writes, commit=store.commit, replicator=replicator):
+                if revision := await commit(expected, writes):
+                    await replicator.copy_commit(expected, writes)
+                return revision
+
+            store.commit = commit
+            self.servers.append((store, LabelingQueue(store)))
+            self.replicators.append(replicator)
+
+    async def finish_step(self):
+        for replicator in self.replicators:
+            await asyncio.gather(*replicator._tasks, return_exceptions=True)
+        if not self.links.are_workers_down:
+            merge_models(self.copied_model, copy.deepcopy(self.model))
+
+    async def run_pass(self):
+        await self.random.choice(self.replicators).start_passes()
+        await self.finish_step()
+
+    async def toggle_workers(self, *_):
+        self.links.are_workers_down = not self.links.are_workers_down
+        await self.run_pass()
+
+    async def empty_worker(self, *_):
+        """The other worker may be emptied next, so the pass must refill this one."""
+        if not self.links.are_workers_down:
+            shutil.rmtree(self.links.directory / self.random.choice("ab"), ignore_errors=True)
+            await self.run_pass()
+            self.copied_model = copy.deepcopy(self.model)
+
+    async def erase_unit(self, store, queue):
+        if not self.links.are_workers_down:
+            await super().erase_unit(store, queue)
+            await self.replicators[0].erase_units(self.choose_units(999, "erased"))
+            content = b"".join(path.read_bytes() for path in self.links.directory.glob("*/*/*"))
+            for key in self.choose_units(999, "erased"):
+                assert create_frame(key).frame_id.encode() not in content
+
+    async def restore_backup(self, *_):
+        """The store is lost, and the backup is of any age."""
+        self.store, self.links.are_workers_down = FailingStore(), False
+        items, model = self.random.choice([([], {}), *self.backups])
+        records = await read_worker_copies(self.links)
+        with self.fail_sometimes():
+            await restore_store(self.store, items, pool_sequence=1, copied_records=records)
+        await restore_store(self.store, items, pool_sequence=1, copied_records=records)
+        self.model, self.cutoff_time = copy.deepcopy(self.copied_model), self.time
+        merge_models(self.model, model)
+        self.start_servers()
+        await self.run_pass()
+
+
 async def check_store(store, model):
     assert await describe_store(store) == {key: unit.describe() for key, unit in model.items()}
     states = [unit.get_state() for unit in model.values()]
@@ -259,3 +353,21 @@ async def test_store_equals_the_model_and_backups_restore_in_any_order(seed, mon
             await restore_store(store, items, pool_sequence=1)
             merge_models(expected, model)
         await check_store(store, expected)
+
+
+@pytest.mark.parametrize("seed", range(20))
+async def test_workers_keep_every_event_that_was_saved_while_one_ran(seed, tmp_path, monkeypatch):
+    monkeypatch.setattr(imports, "LOCK_TIMEOUT_SECONDS", 0)
+    monkeypatch.setattr(log, "_MIN_EPOCH_SIZE", 2)
+    site = ReplicatedSite(seed, tmp_path)
+    operations = [
+        *(site.pick_frames, site.restore_backup, site.import_labels) * 2,
+        *(site.claim_and_answer,) * 5,
+        *(site.correct_answer, site.replace_answer, site.cancel_picks, site.erase_unit),
+        *(site.publish_labels, site.close_epochs, site.back_up),
+        *(site.toggle_workers, site.empty_worker),
+    ]
+    for site.time in range(1, STEP_COUNT):
+        await site.random.choice(operations)(*site.random.choice(site.servers))
+        await site.finish_step()
+        await check_store(site.random.choice(site.servers)[0], site.model)

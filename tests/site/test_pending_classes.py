@@ -35,10 +35,11 @@ from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.store import interface
 from fedlabel.storage.store.interface import ABSENT
 from fedlabel.storage.store.memory import MemoryStore
+from tests.support.charges import run_round
 from tests.support.commands import invoke_command
 from tests.support.old_releases import convert_to_old_records
 from tests.support.protocol import create_alliance, create_member, get_label_versions
-from tests.support.restores import create_backup, list_trained_units, restore_backup
+from tests.support.restores import copy_events, create_backup, list_trained_units, restore_backup
 from tests.support.store import FailingStore
 
 OPERATOR = SimpleNamespace(name="operator")
@@ -199,6 +200,24 @@ async def test_restore_of_a_backup_from_before_a_reordering_keeps_the_class_of_i
     assert accounts.labels[accounts.units == item.frame.unit].tolist() == [3]
     with pytest.raises(ConflictError, match="--reorder-classes"):
         await correct_through_api(site, previous, item.assignment_id, "crack")
+
+
+async def test_restore_repeats_a_reordering_that_no_round_has_fixed():
+    alliance = create_alliance()
+    site, base = alliance.sites["a"], alliance.federation
+    await alliance.run_next_round()
+    item, other, *_ = (await alliance.finish_queues())["a"]
+    previous, merged = append_classes(base, "crack"), append_classes(base, "leak", "crack")
+    await correct_through_api(site, previous, item.assignment_id, "crack")
+    backup = await create_backup(site)
+    await reorder_classes(site.store, site.participant.log.state.public, previous, merged)
+    alliance.federation = merged
+    await correct_through_api(site, merged, other.assignment_id, "leak")
+    expected, records = await list_class_names(site.store, merged), await copy_events(site)
+    await restore_backup(site, backup, copied_records=records)
+    assert await list_class_names(site.store, merged) == expected
+    await correct_through_api(site, merged, other.assignment_id, "crack")
+    assert (await run_round(alliance)).state == "committed"
 
 
 UNNAMED_CLASSES_XFAIL = pytest.mark.xfail(

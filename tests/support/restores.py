@@ -3,6 +3,8 @@
 from fedlabel.core.mechanisms.sums import LabelQuery
 from fedlabel.operations.backup.bulk_writes import delete_prefix
 from fedlabel.operations.backup.store import restore_store
+from fedlabel.services.site.labels.copies import EventCopier
+from fedlabel.services.worker.event_copy import merge_copies
 from fedlabel.storage.store.interface import iterate_items
 from tests.support.charges import RecordObserver, run_round
 from tests.support.protocol import (
@@ -10,16 +12,38 @@ from tests.support.protocol import (
 )
 
 
+class MemoryCopy:
+    def __init__(self):
+        self.records = {}
+
+    async def find_missing(self, keys):
+        return [key for key in keys if key not in self.records]
+
+    async def write_records(self, records):
+        merge_copies(self.records, records)
+
+    erase_records = write_records
+
+
 async def create_backup(site):
     return [item async for item in iterate_items(site.store, "")]
 
 
-async def restore_backup(site, backup, is_store_lost=True, replica=None, accepts_uploads=False):
+async def copy_events(site):
+    """Return the records that the workers of `site` would hold."""
+    await EventCopier(site.store, target := MemoryCopy()).copy_records()
+    return target.records
+
+
+async def restore_backup(
+    site, backup, is_store_lost=True, replica=None, accepts_uploads=False, copied_records=None
+):
     if is_store_lost:
         await delete_prefix(site.store, "")
     membership = site.name, site.get_federation()
+    sequence = await site.pool.get_sequence()
     await restore_store(
-        site.store, backup, await site.pool.get_sequence(), replica, accepts_uploads, membership
+        site.store, backup, sequence, replica, accepts_uploads, membership, copied_records
     )
     site.participant = site.create_participant()
 

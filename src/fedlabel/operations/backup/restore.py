@@ -25,13 +25,15 @@ from fedlabel.operations.backup.pool import (
     count_missing_fingerprints,
 )
 from fedlabel.operations.backup.server_check import check_servers_stopped
-from fedlabel.operations.backup.store import StagedRestore
+from fedlabel.operations.backup.store import StagedRestore, convert_classes
 from fedlabel.operations.backup.survivors import OLDEST_SEQUENCE
 from fedlabel.operations.deployment.organization import Organization
 from fedlabel.operations.deployment.setup import write_client_file
 from fedlabel.operations.migration.stores import migrate_site_store
 from fedlabel.services.site.erasure import Eraser
+from fedlabel.services.site.event_replication import EventReplicator, read_worker_copies
 from fedlabel.services.site.labels.guards import GENERATION_KEY
+from fedlabel.services.site.labels.log import read_index
 from fedlabel.services.site.upload_totals import read_upload_totals
 from fedlabel.services.worker.client.erasure import PoolEraser
 from fedlabel.services.worker.client.links import WorkerLinks
@@ -100,9 +102,12 @@ async def restore_site(
         if not skips_key_check:
             known_keys = _list_known_keys(config, federation)
             await restore.check_federation(snapshot.masking_keys, known_keys)
-        base = await restore.select_newer_copy(snapshot.manifest, federation.former_class_names)
+        base = await restore.select_newer_copy(
+            snapshot.manifest, federation.former_class_names, await read_worker_copies(links)
+        )
         await restore.mark_departure(config.site, federation)
         merge_erased_units(config, await list_erased_units(restore.other))
+        merge_erased_units(config, (await read_index(restore.staging)).table.list_units("erased"))
         replica, sources = await _read_ledger_replica(links), SegmentSources(links, storage)
         pool_id = base.pool_id
         if replica and replica.pool_id not in base.obsolete_pool_ids:
@@ -124,7 +129,8 @@ async def restore_site(
             rebuilder, base, snapshot.manifest, sources, omitted_hash_counts, replica
         )
         pool_eraser = PoolEraser(config, links, rebuilder.manifests, hints)
-        await Eraser(config, restore.staging, pool_eraser).repeat_erasures(now)
+        erase_event_copies = EventReplicator(restore.staging, links).erase_units
+        await Eraser(config, restore.staging, pool_eraser, erase_event_copies).repeat_erasures(now)
         is_suspended = not (are_workers_intact and is_complete)
         suspended_at = now if is_suspended else None
         totals = await read_upload_totals(restore.staging)
@@ -146,6 +152,7 @@ async def restore_site(
         retired_count = await restore.write_store(
             store, manifest.sequence, replica, not is_suspended
         )
+        await convert_classes(store, federation)
     if fallback_token:
         write_client_file(Organization(config.tls.ca_file.parent), fallback_token)
     frame_count = manifest.count_frames()

@@ -20,8 +20,14 @@ from fedlabel.operations.migration.assignments import convert_assignments
 from fedlabel.operations.migration.stores import migrate_site_store
 from fedlabel.services.site.labels import log as label_log
 from fedlabel.services.site.labels.assignments import read_units, update_assignments
+from fedlabel.services.site.labels.copies import LoadedCopy, load_copy
 from fedlabel.services.site.labels.events import Assignment, format_assignment_id
-from fedlabel.services.site.labels.guards import DEPARTURE_KEY, GENERATION_KEY, REGRESSION_KEY
+from fedlabel.services.site.labels.guards import (
+    DEPARTURE_KEY,
+    GENERATION_KEY,
+    REGRESSION_KEY,
+    read_generation,
+)
 from fedlabel.services.site.labels.imports import IMPORT_WRITE_POLICY, LabelImporter
 from fedlabel.services.site.labels.training import CUTOFF_KEY, retire_units
 from fedlabel.services.site.labels.union import ErrorScope, merge_events
@@ -30,12 +36,17 @@ from fedlabel.services.site.ledger_recovery import (
     has_lost_label_steps,
 )
 from fedlabel.services.site.ledger_replication import get_label_bounds
-from fedlabel.services.site.pending_classes import ClassConversion, merge_classes
+from fedlabel.services.site.pending_classes import (
+    ClassConversion,
+    adopt_installed_order,
+    merge_classes,
+)
 from fedlabel.services.site.restore import (
     cancel_open_assignments,
     create_restore_record,
 )
 from fedlabel.services.site.rounds.state import SiteState, open_site_log
+from fedlabel.services.worker.event_copy import Records
 from fedlabel.services.worker.ledger_replica import LedgerReplica
 from fedlabel.services.worker.manifest import (
     MANIFEST_KEY,
@@ -92,6 +103,10 @@ async def _repeat_untrained_answers(
     await update_assignments(store, list(ids), repeat_answer)
 
 
+async def convert_classes(store: Store, installed: Federation) -> None:
+    await adopt_installed_order(store, (await open_site_log(store).refresh()).public, installed)
+
+
 class StagedRestore:
     """Prepares the new content in `staging`. Only `write_store` changes the real store."""
 
@@ -123,9 +138,9 @@ class StagedRestore:
             )
 
     async def select_newer_copy(
-        self, backup: Manifest, former_class_names: Mapping[str, str]
+        self, backup: Manifest, former_class_names: Mapping[str, str], copied_records: Records
     ) -> Manifest:
-        """Stage the copy with the newer log, merged with the other one. Return its manifest."""
+        """Stage the copy with the newer log, and merge all others into it. Return its manifest."""
         manifest = await self._select_newer_log(backup)
         skip_record = functools.partial(self.unreadable.skip_record, holds_labels=True)
         with skip_record(
@@ -134,11 +149,17 @@ class StagedRestore:
             await convert_assignments(self.other, skip_record=skip_record)
         with skip_record("the order of the classes"):
             await self._merge_classes(former_class_names)
-        await self._merge_events(skip_record)
-        await merge_records(self.staging, self.other, self.unreadable)
+        copy = await load_copy(copied_records)
+        public = (await open_site_log(self.staging).refresh()).public
+        for table in copy.class_tables:
+            source = MemoryStore([Item(label_log.CLASSES_KEY, codec.encode(table), 1)])
+            await merge_classes(self.staging, public, source, PublicState(), former_class_names)
+        await self._merge_events(copy, skip_record)
+        for store in self.other, copy.store:
+            await merge_records(self.staging, store, self.unreadable)
         return manifest
 
-    async def _merge_events(self, skip_record: ErrorScope) -> None:
+    async def _merge_events(self, copy: LoadedCopy, skip_record: ErrorScope) -> None:
         """Events that an interrupted restore has written count as merged: they lack charges."""
         # The other copy may have committed that import, whose pages must then not be deleted.
         await LabelImporter(self.staging).roll_back_open_import()
@@ -148,6 +169,15 @@ class StagedRestore:
             items = [item for item in items if item.revision < marker.revision]
         old = (await label_log.read_index(MemoryStore(items))).table
         await merge_events(self.staging, self.other, skip_record)
+        is_old = copy.generations < await read_generation(self.staging)
+        index, old_rows = await label_log.read_index(self.staging), copy.rows[is_old]
+        known_ids = index.find_events(np.unique(old_rows["unit"]))["event_id"]
+        missed_units = old_rows["unit"][~np.isin(old_rows["event_id"], known_ids)]
+        await merge_events(self.staging, copy.store, skip_record)
+        ledger = (await open_site_log(self.staging).refresh()).ledger
+        if has_lost_label_steps(ledger, PublicState()):
+            # An earlier restore missed these events, and the steps that it lost may have used them.
+            await retire_units(self.staging, np.setdiff1d(missed_units, ledger.labels.units))
         new = (await label_log.read_index(self.staging)).table
         self._merged_units = new.units[old.get_values(old.event_ids, new.units) != new.event_ids]
 
@@ -204,7 +234,9 @@ class StagedRestore:
         log = open_site_log(self.staging)
         state = await log.refresh()
         await cancel_open_assignments(self.staging)
-        await _repeat_untrained_answers(self.staging, self._merged_units, state.ledger.labels)
+        is_replica_newer = replica and replica.position[0] > state.public.next_index
+        ledger = replica.ledger if replica and is_replica_newer else state.ledger
+        await _repeat_untrained_answers(self.staging, self._merged_units, ledger.labels)
         accounts, spent_count = await self._charge_answers(state)
         merged_units = set(self._merged_units.tolist())
         record = await create_restore_record(self.staging, state, pool_sequence, merged_units)
@@ -271,14 +303,17 @@ async def restore_store(
     replica: LedgerReplica | None = None,
     accepts_uploads: bool = False,
     membership: tuple[str, Federation] | None = None,
+    copied_records: Records | None = None,
 ) -> None:
     """Restore the store of a site whose pool is not on workers, and needs no restore.
 
     `membership` is the site's name and its installed federation file.
     """
     restore = StagedRestore(backup_items, [item async for item in iterate_items(store, "")])
-    await restore.select_newer_copy(_NO_POOL, former_class_names={})
+    await restore.select_newer_copy(_NO_POOL, {}, copied_records or {})
     if membership:
         await restore.mark_departure(*membership)
     await restore.staging.commit({}, {GENERATION_KEY: codec.encode(time.time_ns())})
     await restore.write_store(store, pool_sequence, replica, accepts_uploads)
+    if membership:
+        await convert_classes(store, membership[1])

@@ -103,7 +103,14 @@ async def redact_frames(store: Store, units: Collection[int]) -> None:
 
 
 class Eraser:
-    def __init__(self, config: NodeConfig, store: Store, pool: PoolEraser) -> None:
+    def __init__(
+        self,
+        config: NodeConfig,
+        store: Store,
+        pool: PoolEraser,
+        erase_event_copies: Callable[[Sequence[int]], Awaitable[None]],
+    ) -> None:
+        self._erase_event_copies = erase_event_copies
         self._server_names = {config.name, *(server.name for server in config.servers)}
         self._config = config
         self._store = store
@@ -295,6 +302,7 @@ class Eraser:
     async def _clean_store(self, units: Sequence[int]) -> None:
         await LabelImporter(self._store).wait_until_idle()  # It may have staged one of `units`.
         await remove_erased_bodies(self._store, units)
+        await self._erase_event_copies(units)
         await redact_frames(self._store, set(units))
         await ModelRegistry(self._store).delete_pool_profile()
         await purge_history(self._config)

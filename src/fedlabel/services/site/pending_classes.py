@@ -129,6 +129,15 @@ async def reorder_classes(
     await _move_classes(store, record, revision, federation.classes, indexes)
 
 
+async def adopt_installed_order(store: Store, public: PublicState, installed: Federation) -> None:
+    """Repeat a reordering that a restored store has lost, if `installed` has all of its classes."""
+    names = (await _read_converted_record(store))[0].names
+    is_convertible = {*installed.classes, *installed.former_class_names}.issuperset(names)
+    is_convertible &= installed.starts_with_classes(names[: _count_fixed_classes(public)])
+    if is_convertible and not installed.starts_with_classes(names):
+        await reorder_classes(store, public, installed, installed)
+
+
 async def adopt_class_order(
     store: Store, public: PublicState, current: PublicState, local: Federation
 ) -> None:

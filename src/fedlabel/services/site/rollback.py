@@ -13,6 +13,7 @@ from collections.abc import AsyncIterator, Mapping
 from fedlabel.core import codec
 from fedlabel.core.refusals import RefusalError
 from fedlabel.errors import ConflictError, UnavailableError
+from fedlabel.services.site.event_replication import EventReplicator
 from fedlabel.services.site.labels import log as label_log
 from fedlabel.services.site.labels.guards import GENERATION_KEY, REGRESSION_KEY, REGRESSION_MESSAGE
 from fedlabel.services.site.ledger_replication import LedgerReplicator
@@ -48,7 +49,10 @@ class RollbackError(ConflictError, RefusalError):
 
 
 class GuardedStore:
-    """A `Store` that refuses label and log writes once a watermark proves a lost write."""
+    """A `Store` that refuses label and log writes once a watermark proves a lost write.
+
+    It also copies the label events of each commit to the workers.
+    """
 
     def __init__(self, store: Store, config: NodeConfig, links: WorkerLinks) -> None:
         self._store = store
@@ -60,6 +64,7 @@ class GuardedStore:
         )
         self._links = links
         self.replicate_ledger = LedgerReplicator(store, links).replicate_ledger
+        self.event_replicator = EventReplicator(store, links)
         self._latest = Watermark()
         self._unverified: set[Watermark] = set()
         self._silent_workers: set[str] = set()
@@ -69,6 +74,13 @@ class GuardedStore:
         self._verification = CoalescedRead(self._run_verification)
 
     async def commit(
+        self, expected: Mapping[str, int], writes: Mapping[str, bytes | None]
+    ) -> int | None:
+        if revision := await self._commit_with_marker(expected, writes):
+            await self.event_replicator.copy_commit(expected, writes)
+        return revision
+
+    async def _commit_with_marker(
         self, expected: Mapping[str, int], writes: Mapping[str, bytes | None]
     ) -> int | None:
         if label_log.HEAD_KEY not in expected and HEAD_KEY not in writes:
@@ -110,6 +122,7 @@ class GuardedStore:
         return table
 
     async def cancel_exchanges(self) -> None:
+        await self.event_replicator.cancel_tasks()
         for task in self._exchanges.values():
             task.cancel()
         await asyncio.gather(*self._exchanges.values(), return_exceptions=True)

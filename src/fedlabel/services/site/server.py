@@ -106,7 +106,7 @@ async def run_site_server(config: NodeConfig) -> None:
                 lambda: get_federation().classes,
                 lambda: wait_for_round_end(get_federation().timing, clock, participant),
             ),
-            Eraser(config, store, pool.eraser),
+            Eraser(config, store, pool.eraser, store.event_replicator.erase_units),
         )
         await _serve_site(etcd_store, RoundPrefetcher(participant, pool, noise, clock), services)
 
@@ -150,6 +150,7 @@ async def _serve_site(
         tasks.create_task(common_api.accounts.synchronize_copies())
         tasks.create_task(services.uplink.maintain_links())
         tasks.create_task(services.pool.run_maintenance(store.verify_watermarks))
+        tasks.create_task(store.event_replicator.run_passes())
         tasks.create_task(services.queue.importer.run_recovery())
         tasks.create_task(services.monitor.run_refreshes())
         wait_for_round = services.participant.wait_for_punctual_round

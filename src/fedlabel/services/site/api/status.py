@@ -9,6 +9,7 @@ from prometheus_client.core import Metric
 from fedlabel.errors import UnavailableError
 from fedlabel.services.site.api.services import SiteServices
 from fedlabel.services.site.api.warnings import (
+    list_copy_warnings,
     list_guard_warnings,
     list_link_warnings,
     list_pool_warnings,
@@ -109,6 +110,7 @@ class StatusApi:
             *list_protocol_warnings(protocol),
             *list_clock_warnings(protocol.batch),
             *list_pool_warnings(pool, uploads),
+            *list_copy_warnings(services.store.event_replicator.has_working_copy()),
             *list_health_warnings(services.config, nodes),
             *quality.warnings,
         ]

@@ -21,6 +21,14 @@ def list_guard_warnings(regression: Item | None, departure: Item | None) -> Iter
         )
 
 
+def list_copy_warnings(has_worker_copy: bool) -> Iterator[str]:
+    if not has_worker_copy:
+        yield (
+            "No worker stores a copy of new labels. Labeling continues, but a loss of all three "
+            "store disks would lose them. Start the workers, or free space on their disks."
+        )
+
+
 def list_link_warnings(uplink: Uplink) -> Iterator[str]:
     if not any(uplink.get_link_states().values()):
         yield (

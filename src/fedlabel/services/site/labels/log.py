@@ -84,6 +84,16 @@ def _decode_epoch(item: Item, timeline: bytes) -> _Epoch:
     return _Epoch(timeline, [batch])
 
 
+def list_batches(item: Item) -> dict[str, Blob]:
+    """Return the encoded changes of one closed epoch or open batch, by batch id."""
+    return {batch.batch_id: batch.changes for batch in _decode_epoch(item, b"").batches}
+
+
+def decode_changes(data: bytes) -> Changes:
+    rows, publications = codec.decode(data, tuple[bytes, bytes])
+    return Changes(np.frombuffer(rows, ROW_TYPE), np.frombuffer(publications, PUBLICATION_TYPE))
+
+
 async def _read_changes(store: Store, epochs: Sequence[_Epoch], timeline: bytes) -> Changes:
     parts = [
         codec.decode(await read_blob(store, batch.changes), tuple[bytes, bytes])
@@ -167,7 +177,7 @@ class LogIndex(EventIndex):
         return True
 
 
-async def _list_log(store: Store, after: str) -> list[Item]:
+async def list_log(store: Store, after: str) -> list[Item]:
     """Closed epochs never change, so only the rest must come from one read."""
     closed: list[Item] = []
     limit = _LISTING_SIZE
@@ -192,7 +202,7 @@ class _IndexCache:
                 self._started_count += 1
                 index = self._index
                 while not await index.apply_listing(
-                    store, await _list_log(store, index.last_epoch_key)
+                    store, await list_log(store, index.last_epoch_key)
                 ):
                     index = LogIndex()
                 if HEAD_KEY not in index.state_items and await _has_headless_content(store):

@@ -14,7 +14,7 @@ from aiohttp.typedefs import Handler
 
 from fedlabel.core import codec
 from fedlabel.errors import FedlabelError, NotFoundError, UnavailableError
-from fedlabel.services.worker import messages, transport
+from fedlabel.services.worker import event_copy, messages, transport
 from fedlabel.services.worker.erased_units import (
     ERASED_FRAMES_READ_PATH,
     ERASED_FRAMES_WRITE_PATH,
@@ -73,7 +73,12 @@ def _create_recovery_routes(config: NodeConfig) -> list[web.RouteDef]:
     """Serve the records that must outlive a loss or a rollback of the site store."""
     watermarks, ledger = WatermarkStore(config.data_directory), LedgerFiles(config.data_directory)
     create_threaded = partial(partial, asyncio.to_thread)
+    events = event_copy.EventDatabase(config.data_directory)
     return [
+        _create_route(event_copy.EVENTS_WRITE_PATH, event_copy.Records, events.write_records),
+        _create_route(event_copy.EVENTS_ERASE_PATH, event_copy.Records, events.erase_records),
+        _create_route(event_copy.EVENTS_MISSING_PATH, list[str], events.find_missing),
+        _create_route(event_copy.EVENTS_READ_PATH, str, events.read_records),
         _create_route(WATERMARK_PATH, Watermark, watermarks.exchange_watermark),
         _create_route(ACCOUNT_TABLE_PATH, AccountTable, AccountFile(config).exchange_table),
         _create_route(LEDGER_WRITE_PATH, LedgerReplica, create_threaded(ledger.write_replica)),

@@ -1,0 +1,95 @@
+"""The workers' copy of the label events, on real processes."""
+
+import shutil
+import signal
+import time
+
+import pytest
+
+from fedlabel.errors import UnavailableError
+from fedlabel.services.worker.event_copy import EventDatabase
+from fedlabel.storage.node.config import Role
+from tests.support.api import queue_frames
+from tests.support.cluster import wait_until
+from tests.support.sites import OperatedSite, find_files
+
+
+def list_labels(site):
+    fields = "label", "correction_count", "first_model_version"
+    return {item["frame_id"]: [item[name] for name in fields] for item in site.client.list_labels()}
+
+
+def test_loss_of_the_store_loses_no_label_and_repeats_no_frame(running_cluster, tmp_path):
+    site, backup = OperatedSite(running_cluster, "site_0", tmp_path), tmp_path / "backup"
+    site.client.upload_frames(site.write_frames(0))
+    site.run_command("backup", backup)
+    groups = site.run_until_labeled(0) | site.run_until_labeled(0)
+    site.client.import_labels(site.write_frames(1, row_count=400, label="normal"), confirm=True)
+    site.run_command("labels", "correct", "cold_cell", "--group-id", "1-0")
+    site.client.start_erasure(group_id="1-1")
+    queue_frames(running_cluster, site.name, ["answered", "open"])
+    expert = running_cluster.create_site_client(site.name, 0)
+    expected, first = list_labels(site), expert.claim_assignment()
+    expert.save_label(first["assignment_id"], "hot_spot")
+    expected[first["frame_id"]] = ["hot_spot", 0, None]
+    second = expert.claim_assignment()
+
+    site.erase_nodes(Role.SITE_STORE)
+    site.run_command("restore", backup, "--workers-intact")
+    running_cluster.start()
+    wait_until(lambda: not site.client.get_status()["protocol"]["is_restored"])
+    assert len(expected) == len(groups) + 400
+    assert list_labels(site) == expected
+    states = {item["assignment_id"]: item["state"] for item in site.client.list_assignments()}
+    assert states[second["assignment_id"]] == "cancelled"
+    assert groups.isdisjoint(site.run_until_labeled(0) | site.run_until_labeled(0))
+    assert all(list_labels(site)[frame_id][2] for frame_id in expected)
+    assert site.run_command("audit")["violations"] == []
+
+
+def test_labels_saved_without_workers_reach_an_emptied_one(running_cluster, tmp_path):
+    cluster, backup = running_cluster, tmp_path / "backup"
+    site = OperatedSite(cluster, "site_1", tmp_path)
+    emptied, paused = cluster.find_nodes(Role.WORKER, site.name)
+    site.run_command("backup", backup)
+    queue_frames(cluster, site.name, [f"frame<{index}>" for index in range(8)])
+    cluster.kill([emptied])
+    cluster.send_signal(paused, signal.SIGSTOP)
+    try:
+        groups = site.label_queue()
+        assert len(groups) == 8
+        wait_until(lambda: "No worker" in str(site.client.get_status()["warnings"]))
+    finally:
+        cluster.kill([paused])
+    shutil.rmtree(directory := cluster.configs[emptied].data_directory)
+    cluster.start([emptied])
+    wait_until(lambda: all(find_files(directory, [name.encode()]) for name in groups))
+    time.sleep(1)  # The rows follow the pages.
+    shutil.rmtree(cluster.configs[paused].data_directory)
+    cluster.start([paused])
+    site.erase_nodes(Role.SITE_STORE)
+    site.run_command("restore", backup)
+    cluster.start()
+    assert set(list_labels(site)) == groups
+
+
+async def test_late_write_does_not_undo_an_erasure(tmp_path):
+    database = EventDatabase(tmp_path)
+    await database.write_records({f"{index:04d}": b"<%d>" % index * 20 for index in range(2000)})
+    await database.erase_records({"0700": b"", "new": b""})
+    await database.write_records({"0700": b"<700>" * 20, "new": b"<new>"})
+    assert find_files(tmp_path, [b"<701>"]) and not find_files(tmp_path, [b"<700>", b"<new>"])
+
+
+async def test_corrupt_record_is_skipped_and_corrupt_file_is_replaced(tmp_path):
+    await EventDatabase(tmp_path).erase_records({"a": b"first value", "b": b"second value"})
+    path = tmp_path / "events/events.sqlite"
+    shutil.copytree(path.parent, tmp_path / "copy/events")
+    path = tmp_path / "copy/events/events.sqlite"
+    path.write_bytes(content := path.read_bytes().replace(b"first", b"wrong"))
+    assert await EventDatabase(tmp_path / "copy").read_records("") == {"b": b"second value"}
+    (tmp_path / "other/events").mkdir(parents=True)
+    (tmp_path / "other/events/events.sqlite").write_bytes(content[100:])
+    with pytest.raises(UnavailableError):
+        await (database := EventDatabase(tmp_path / "other")).find_missing(["a"])
+    assert await database.find_missing(["a"]) == ["a"]
