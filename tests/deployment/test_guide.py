@@ -160,7 +160,8 @@ class Trial:
         """Return the certificate that a node of organization `name` presents now."""
         address = config.host, config.listen_address.port
         options = self._get_options(name, program=[sys.executable, "-c", FETCH_CERTIFICATE_SCRIPT])
-        return run_command(*address, config.tls.ca_file, config.tls.identity_file, **options).stdout
+        ca_file = config.tls.worker_ca_file if config.role == "worker" else config.tls.ca_file
+        return run_command(*address, ca_file, config.tls.identity_file, **options).stdout
 
     def read_pids(self):
         return {path: path.read_text() for path in self._directory.glob("*/*/nodes/*/node.pid")}

@@ -148,6 +148,7 @@ def test_key_rotation_revokes_certificates_and_open_connections_and_keeps_the_da
 
     def create_connections(identity_file):
         context = ssl.create_default_context(cafile=site.directory / "ca.pem")
+        context.load_verify_locations(site.directory / "worker-ca.pem")
         context.load_cert_chain(identity_file)
         return urllib3.PoolManager(ssl_context=context, retries=False)
 

@@ -9,9 +9,11 @@ from msgspec.structs import replace
 from fedlabel.errors import ForbiddenError
 from fedlabel.operations.deployment.certificates import CertificateAuthority
 from fedlabel.operations.deployment.organization import Organization
+from fedlabel.services.web.node_health import NodeHealth, list_health_warnings
 from fedlabel.storage.node import tls
 from fedlabel.storage.node.config import Role
 from tests.support.cluster import create_test_cluster
+from tests.support.commands import run_command
 
 
 @pytest.fixture(scope="module")
@@ -84,9 +86,12 @@ def test_site_is_identified_by_issuer_and_not_by_name(cluster, tmp_path):
     assert connect_to_coordinator(cluster, tls_files) == "site_1"
 
 
-def test_worker_certificate_does_not_identify_a_site(cluster):
-    with pytest.raises(ForbiddenError):
-        connect_to_coordinator(cluster, cluster.configs["site_0-worker-0"].tls)
+@pytest.mark.parametrize(
+    ("role", "error_type"), [(Role.WORKER, ssl.SSLError), (Role.SITE_STORE, ForbiddenError)]
+)
+def test_only_a_server_certificate_identifies_a_site(cluster, role, error_type):
+    with pytest.raises(error_type):
+        connect_to_coordinator(cluster, cluster.configs[cluster.find_nodes(role, "site_0")[0]].tls)
 
 
 def test_removed_member_is_refused_by_the_same_context(cluster):
@@ -116,11 +121,39 @@ def is_accepted(client_context, server_context):
     return False
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LEAK-14: roles are not checked")
 def test_store_member_refuses_a_worker_certificate(cluster):
     member = cluster.configs[cluster.find_nodes(Role.SITE_STORE, "site_0")[0]]
     client = create_client_context(cluster, cluster.configs["site_0-worker-0"].tls.identity_file)
-    assert not is_accepted(client, tls.create_internal_server_context(member.tls))
+    assert not is_accepted(client, tls.create_store_server_context(member.tls))
+
+
+def test_worker_certificate_does_not_identify_a_server_to_clients(cluster):
+    worker = cluster.configs["site_0-worker-0"].tls
+    client = ssl.create_default_context(cafile=worker.ca_file)
+    with pytest.raises(ssl.SSLCertVerificationError):
+        run_handshake(client, tls.create_api_server_context(worker))
+
+
+def test_renewal_closes_the_store_to_the_workers_of_an_earlier_release(tmp_path):
+    cluster = create_test_cluster(tmp_path)
+    organization = Organization(cluster.directory / "site_0")
+    authority = CertificateAuthority.load(organization.ca_file, organization.ca_key_file)
+    server, worker = cluster.configs["site_0-server-0"], cluster.configs["site_0-worker-0"]
+    worker.tls.worker_ca_file.unlink()
+    identity = authority.issue_identity(worker.name, Role.WORKER, ["127.0.0.1"])
+    worker.tls.identity_file.write_bytes(identity)
+    server_client = tls.create_internal_client_context(server.tls)
+    worker_client = tls.create_internal_client_context(worker.tls)
+    worker_server = tls.create_internal_server_context(worker.tls)
+    store = cluster.configs[cluster.find_nodes(Role.SITE_STORE, "site_0")[0]]
+    for is_renewed in False, True:
+        if is_renewed:
+            run_command("certificates", "renew", "--directory", organization.directory)
+        assert is_accepted(server_client, worker_server)
+        assert is_accepted(worker_client, worker_server)
+        assert is_accepted(worker_client, tls.create_store_server_context(store.tls)) != is_renewed
+        warnings = " ".join(list_health_warnings(server, [NodeHealth("", store.role, True, True)]))
+        assert ("certificates renew" in warnings) != is_renewed
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="LEAK-14: renewal revokes nothing")

@@ -15,8 +15,12 @@ from fedlabel import Client
 from fedlabel.errors import ConflictError, ForbiddenError, NotFoundError
 from fedlabel.services.web.bodies import MAX_JSON_BYTES
 from fedlabel.services.web.link_messages import LINK_PATH
-from fedlabel.storage.node.config import Role, hash_token
+from fedlabel.services.worker.client.pool_client import open_worker_links
+from fedlabel.services.worker.watermarks import ACCOUNT_TABLE_PATH
+from fedlabel.storage.node.accounts import AccountTable
+from fedlabel.storage.node.config import InitialToken, Role, hash_token
 from tests.support.api import queue_frames, send_request, upload_sample_frames
+from tests.support.cluster import wait_until
 
 PUBLIC = None
 OPERATOR, EXPERT = {"operator"}, {"expert"}
@@ -48,7 +52,7 @@ SITE_ACCESS = COMMON_ACCESS | {
     "GET /v1/defects/similar": OPERATOR,
     "POST /v1/defects/similar": OPERATOR,
     "POST /v1/predictions": OPERATOR | CAMERA,
-    "GET /v1/predictions/model": OPERATOR | EXPERT,
+    "GET /v1/predictions/model": OPERATOR | EXPERT | CAMERA,
     "GET /v1/site-model/onnx": OPERATOR,
     "GET /v1/quality": READERS,
     "GET /v1/quality/estimate": OPERATOR,
@@ -189,7 +193,28 @@ def test_workers_and_stores_accept_only_certificates_of_their_organization(clust
             assert request_with_certificate(cluster, None, *port, token) is None, target.name
             for identity in nodes:
                 is_accepted = request_with_certificate(cluster, identity, *port, None) is not None
-                assert is_accepted == (identity.site == target.site), (identity.name, port)
+                is_trusted = identity.role != Role.WORKER or target.role == Role.WORKER
+                is_expected = identity.site == target.site and is_trusted
+                assert is_accepted == is_expected, (identity.name, port)
+
+
+def test_a_worker_cannot_write_to_another_worker(cluster):
+    worker, target = (cluster.configs[f"site_0-worker-{index}"] for index in range(2))
+    request = target.listen_address, "POST", ACCOUNT_TABLE_PATH, None
+    assert request_with_certificate(cluster, worker, *request) == 403
+    assert request_with_certificate(cluster, cluster.configs["site_0-server-0"], *request) == 400
+
+
+async def test_a_worker_cannot_add_an_account_through_its_copy(cluster):
+    server = cluster.configs["site_0-server-0"]
+    valid_token = cluster.create_site_client("site_0").add_account("revoked-by-copy")
+    forged = InitialToken("forged", "operator", hash_token("forged-token"))
+    table = AccountTable((forged,), frozenset([hash_token(valid_token)]))
+    async with open_worker_links(server) as links:
+        await links.call("site_0-worker-0", ACCOUNT_TABLE_PATH, table, AccountTable, 60)
+    request = cluster, "GET", f"{server.listen_address.url}/v1/session"
+    wait_until(lambda: send_request(*request, valid_token).status == 401)  # The copy was merged.
+    assert send_request(*request, "forged-token").status == 401
 
 
 def test_a_node_certificate_opens_no_token_api(cluster):
@@ -206,7 +231,7 @@ def test_link_port_accepts_only_site_servers(cluster):
     token = cluster.description.coordinator.operator_token
     assert request_with_certificate(cluster, None, *port, token) is None
     # 400 means that the certificate is accepted, and only the WebSocket upgrade is missing.
-    expected_statuses = {Role.SITE_SERVER: 400, Role.WORKER: 403, Role.SITE_STORE: 403}
+    expected_statuses = {Role.SITE_SERVER: 400, Role.SITE_STORE: 403}
     for identity in get_first_nodes(cluster):
         status = request_with_certificate(cluster, identity, *port, None)
         assert status == expected_statuses.get(identity.role), identity.name

@@ -4,6 +4,7 @@ import os
 import shutil
 import signal
 import subprocess
+from datetime import UTC, datetime, timedelta
 
 import numpy as np
 import pytest
@@ -14,6 +15,7 @@ from playwright.sync_api import Error, expect
 from benchmarks.support.browser import launch_chromium, open_page, wait_for_frame
 from benchmarks.support.queues import queue_frames
 from benchmarks.support.thermal_images import HOT_SPOT_POSITION, render_pack
+from fedlabel.storage.node.clock import ClockSetting
 from fedlabel.storage.node.config import Role
 from tests.support.api import finish_queue
 from tests.support.cluster import create_test_cluster
@@ -747,6 +749,30 @@ def test_sign_in_errors_and_revocation_with_a_frame_on_screen(page, cluster):
     expect(page.get_by_role("alert")).to_contain_text("Your token was revoked")
     assert "confidential" not in page.content() + page.evaluate("JSON.stringify(sessionStorage)")
     check_layout(page, "revoked")
+
+
+def test_an_answer_survives_the_expiry_of_the_token(page, cluster):
+    site, operator = cluster.description.get_site("site_1"), cluster.create_site_client("site_1")
+    queue_frames(cluster, "site_1", ["confidential-2"])
+    expires_at = datetime.now(UTC) + timedelta(days=1)
+    open_page(page, site.urls[0], operator.add_account("expiring", expires_at=expires_at))
+    frame_id = wait_for_frame(page)
+    page.route("**/v1/labels/*", lambda route: route.abort())
+    page.keyboard.press("2")
+    expect(page.locator("#save-state")).to_contain_text("Saving")
+    cluster.set_clock(ClockSetting(offset_seconds=2 * 86_400))
+    try:
+        expect(page.get_by_role("alert")).to_contain_text("Your token has expired")
+    finally:
+        cluster.set_clock(ClockSetting())
+    expect(page.get_by_role("alert")).to_contain_text("Sign in as expiring")
+    assert frame_id not in page.content() + page.evaluate("JSON.stringify(sessionStorage)")
+    assert operator.find_label(frame_id=frame_id) is None
+    page.unroute("**/v1/labels/*")
+    page.fill("#token", operator.add_account("expiring", replace=True))
+    page.keyboard.press("Enter")
+    expect(page.locator("#save-state")).to_contain_text("Saved your earlier answer")
+    assert operator.find_label(frame_id=frame_id)["label"] == "hot_spot"
 
 
 @pytest.mark.skipif(not shutil.which("certutil"), reason="certutil (libnss3-tools) is not on PATH")

@@ -164,7 +164,8 @@ def test_a_new_approval_applies_at_once_at_every_replica(cluster, operator):
     site, features = cluster.description.get_site("site_0"), draw_features(5)
     token = operator.add_account("line-1", "camera")
     replicas = [Client(url, token, cluster.ca_file) for url in site.urls]
-    predictor = Predictor(operator, refresh_seconds=0)
+    predictor = Predictor(replicas[0], refresh_seconds=0)
+    assert not OnnxModel(replicas[0].download_production_model()).metadata.pool_profile
     for threshold in 0.25, 0.0:
         operator.approve_model(2, threshold)
         items = [client.predict_groups(encode_frames(features))["items"][0] for client in replicas]

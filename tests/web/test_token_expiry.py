@@ -4,6 +4,7 @@ import time
 from datetime import datetime
 
 import pytest
+import tifffile
 
 from fedlabel.core import codec
 from fedlabel.errors import ConflictError, InvalidInputError
@@ -13,7 +14,9 @@ from fedlabel.storage.node.config import InitialToken, hash_token
 from fedlabel.storage.store.memory import MemoryStore
 from tests.support.api import send_request
 from tests.support.cluster import wait_until
-from tests.support.commands import run_command, run_json_command, write_frames
+from tests.support.commands import run_command, run_json_command, start_command, write_frames
+from tests.support.extractors import write_extractor
+from tests.support.thermal_files import render_celsius
 
 OPERATOR = InitialToken("operator", "operator", hash_token("secret"))
 
@@ -72,3 +75,26 @@ def test_camera_ingests_and_expires_at_every_replica(running_cluster, tmp_path):
     for url in running_cluster.description.get_site("site_0").urls:
         request = running_cluster, "GET", f"{url}/v1/session", token
         wait_until(lambda request=request: b"expired" in send_request(*request).data)
+
+
+@pytest.mark.parametrize("kind", ["tables", "images"])
+def test_camera_watches_a_directory(running_cluster, tmp_path, kind):
+    operator = running_cluster.create_site_client(site_name := f"site_{1 + (kind == 'images')}")
+    root, token = tmp_path / kind, operator.add_account("watcher", "camera")
+    options = ["--directory", running_cluster.directory, "--site", site_name, "--token", token]
+    (root / "pack").mkdir(parents=True)
+    if kind == "images":
+        options += ["--extractor", write_extractor(tmp_path / "model.onnx"), "--image-root", root]
+
+    def write_frame(seed):
+        if kind == "images":
+            tifffile.imwrite(root / f"pack/{seed}.tif", render_celsius(False, seed))
+        else:
+            write_frames(root / f"{seed}.csv", 1, seed)
+
+    write_frame(0)
+    assert run_json_command("ingest", root, *options)["accepted_count"] == 1
+    options += ["--watch", "--interval-seconds", 0.2, "--state-file", tmp_path / "state"]
+    with start_command("ingest", root, *options, log_file=tmp_path / "watch.log"):
+        write_frame(1)
+        wait_until(lambda: operator.get_status()["pool"]["frame_count"] == 2)

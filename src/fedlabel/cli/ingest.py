@@ -18,7 +18,7 @@ from fedlabel.cli.input_files import paths_argument, require_files
 from fedlabel.cli.options import OUTPUT_FILE, FiniteFloatRange
 from fedlabel.cli.output import print_progress, print_result
 from fedlabel.client import Client
-from fedlabel.errors import ForbiddenError, InvalidInputError, UnavailableError
+from fedlabel.errors import InvalidInputError, UnavailableError
 
 _MAX_NAMED_FAILURE_COUNT = 10
 
@@ -84,9 +84,9 @@ def ingest(
         files = require_files(paths, uploader.suffixes, uploader.record_failure)
         for _ in uploader.upload_files(files):
             pass
-        if uploader.total.accepted_count:
-            with contextlib.suppress(ForbiddenError):  # A camera may not read the schedule.
-                _print_admission_time(client)
+        # A camera may not read the schedule, and a refusal would enter the security log.
+        if uploader.total.accepted_count and client.get_session()["role"] != "camera":
+            _print_admission_time(client)
     failures = {click.format_filename(path): text for path, text in uploader.failed_files.items()}
     document = msgspec.structs.asdict(uploader.total)
     document |= {"rejections": uploader.rejections, "failed_files": failures}

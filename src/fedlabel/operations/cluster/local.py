@@ -176,6 +176,7 @@ class LocalCluster:
         ]
         # Other commands may have replaced a token or an authority since the files were read.
         ca_files = dict.fromkeys(config.tls.ca_file for config in self.configs.values())
+        ca_files |= dict.fromkeys(sorted(self.directory.glob("*/worker-ca.pem")))
         write_file(self.ca_file, b"".join(path.read_bytes() for path in ca_files))
         stored = read_description(self.directory)
         self.description = replace(stored, ca_file=str(self.ca_file), nodes=nodes)

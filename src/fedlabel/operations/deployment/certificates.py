@@ -99,6 +99,17 @@ class CertificateAuthority:
             )
         return cls(certificate, key)
 
+    def create_worker_authority(self) -> "CertificateAuthority":
+        """Return the root of the workers' certificates, which the store and clients do not trust.
+
+        A verifier matches an issuer by name (RFC 5280, 6.1.3), so the same key can serve both
+        roots. The results of all calls therefore accept each other's certificates.
+        """
+        unit = x509.NameAttribute(NameOID.ORGANIZATIONAL_UNIT_NAME, Role.WORKER.value)
+        subject = x509.Name([unit, *self.certificate.subject])
+        builder = _create_builder(subject, self.key, is_authority=True).issuer_name(subject)
+        return CertificateAuthority(builder.sign(self.key, hashes.SHA256()), self.key)
+
     def encode_certificate(self) -> bytes:
         return self.certificate.public_bytes(serialization.Encoding.PEM)
 

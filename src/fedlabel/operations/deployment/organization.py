@@ -1,6 +1,7 @@
 """The directory of one organization, which is a site or the coordinator.
 
 ca.pem             the organization's certificate authority (public)
+worker-ca.pem      the authority of a site's workers, which the store does not trust (public)
 federation.toml    the federation file that the organization has accepted (public)
 client.json        the first operator token, for commands; no node reads it
 workers.toml       a site's workers, once they have changed
@@ -161,10 +162,14 @@ class Organization:
     ) -> None:
         """Give each node a new key and certificate. A running node uses them without a restart."""
         authority = authority or CertificateAuthority.load(self.ca_file, self.ca_key_file)
+        worker_authority = authority.create_worker_authority()
+        if workers := [config for config in configs if config.role == Role.WORKER]:
+            write_file(workers[0].tls.worker_ca_file, worker_authority.encode_certificate())
         for config in configs:
+            issuer = worker_authority if config.role == Role.WORKER else authority
             is_local = config.host in (LOOPBACK_HOST, "localhost")
             hosts = [LOOPBACK_HOST, "localhost"] if is_local else [config.host]
-            identity = authority.issue_identity(config.name, config.role, hosts)
+            identity = issuer.issue_identity(config.name, config.role, hosts)
             write_file(config.tls.identity_file, identity, PRIVATE_MODE)
 
     def create_nodes(self, configs: Sequence[NodeConfig]) -> None:

@@ -97,7 +97,10 @@ class GuardedStore:
         await self.verify_watermarks()
 
     async def exchange_accounts(self, table: AccountTable) -> AccountTable:
-        """Send `table` to the reachable workers, and return its merge with their copies."""
+        """Send `table` to the reachable workers, and return it with their revocations.
+
+        Their added accounts are ignored, or whoever controls a worker could become an operator.
+        """
         calls = [
             self._links.call(
                 worker, ACCOUNT_TABLE_PATH, table, AccountTable, _ACCOUNT_TIMEOUT_SECONDS
@@ -106,7 +109,7 @@ class GuardedStore:
         ]
         for copy in await asyncio.gather(*calls, return_exceptions=True):
             if isinstance(copy, AccountTable):
-                table = table.merge_table(copy)
+                table = table.merge_revocations(copy)
         return table
 
     async def cancel_exchanges(self) -> None:

@@ -74,7 +74,8 @@ class AccountRegistry:
         account = self._get_cached_account(token_hash)
         if self._has_expired(account):
             raise UnauthorizedError(
-                f"the token of {account.name!r} expired at {convert_time(account.expires_at)}"
+                f"the token of {account.name!r} expired at {convert_time(account.expires_at)}; "
+                f"an operator issues a new one with `fedlabel {account.role} add --replace`"
             )
         if account.name not in self._request_buckets:
             self._request_buckets[account.name] = TokenBucket(REQUESTS_PER_SECOND, "requests")

@@ -12,7 +12,11 @@ from prometheus_client.core import Metric
 from fedlabel.core.federation import SECONDS_PER_DAY
 from fedlabel.services.web.metrics import create_gauge, create_labeled_gauge
 from fedlabel.storage.node.config import STORE_ROLES, Address, NodeConfig, Role
-from fedlabel.storage.node.tls import create_internal_client_context, read_expiry_time
+from fedlabel.storage.node.tls import (
+    can_workers_open_store,
+    create_internal_client_context,
+    read_expiry_time,
+)
 from fedlabel.storage.store.gateway import StoreFullError
 
 _PROBE_TIMEOUT = aiohttp.ClientTimeout(total=1.0)
@@ -113,5 +117,10 @@ def list_health_warnings(config: NodeConfig, nodes: list[NodeHealth]) -> Iterato
         yield (
             f"The certificate of {config.name} expires in {remaining_days:.0f} days, and its "
             "connections will then fail. "
+            "Run `fedlabel certificates renew`."
+        )
+    if can_workers_open_store(config.tls):
+        yield (
+            "A worker's certificate from an earlier release opens the store. "
             "Run `fedlabel certificates renew`."
         )

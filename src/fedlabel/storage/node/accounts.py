@@ -41,6 +41,12 @@ class AccountTable(msgspec.Struct, frozen=True):
         added = [item for item in self.added + other.added if item.token_hash not in revoked]
         return AccountTable(tuple(dict.fromkeys(added)), revoked, self.generation, self.key_id)
 
+    def merge_revocations(self, other: "AccountTable") -> "AccountTable":
+        """Like `merge_table`, but without any account that only `other` has added."""
+        known = set(self.added)
+        added = tuple(item for item in other.added if item in known)
+        return self.merge_table(msgspec.structs.replace(other, added=added))
+
     def list_accounts(self, initial_tokens: tuple[InitialToken, ...]) -> list[InitialToken]:
         accounts = self.added if self.generation else initial_tokens + self.added
         return [item for item in accounts if item.token_hash not in self.revoked_hashes]

@@ -65,6 +65,11 @@ class TlsFiles(_Config, frozen=True):
     identity_file: Path
     """The private key and the certificate in one PEM file, so that renewal is one rename."""
 
+    @property
+    def worker_ca_file(self) -> Path:
+        """The authority of a site's workers. A site from release 0.3.0 gets it at a renewal."""
+        return self.ca_file.with_name("worker-ca.pem")
+
 
 class InitialToken(_Config, frozen=True, omit_defaults=True):
     """A client credential that exists from the first start."""

@@ -75,14 +75,24 @@ def create_api_server_context(tls: TlsFiles) -> ssl.SSLContext:
     return _create_context(tls, lambda: None, is_server=True)
 
 
-def create_internal_server_context(tls: TlsFiles) -> ssl.SSLContext:
-    """For workers and store supervisors: accepts only nodes of the same organization."""
+def _read_internal_authorities(tls: TlsFiles) -> str:
+    paths = (tls.ca_file, tls.worker_ca_file) if tls.worker_ca_file.exists() else (tls.ca_file,)
+    return "".join(path.read_text() for path in paths)
+
+
+def create_store_server_context(tls: TlsFiles) -> ssl.SSLContext:
+    """For store supervisors: like etcd, accepts the organization's nodes except its workers."""
     return _create_context(tls, tls.ca_file.read_text, is_server=True)
+
+
+def create_internal_server_context(tls: TlsFiles) -> ssl.SSLContext:
+    """For workers: accepts only nodes of the same organization."""
+    return _create_context(tls, lambda: _read_internal_authorities(tls), is_server=True)
 
 
 def create_internal_client_context(tls: TlsFiles) -> ssl.SSLContext:
     """For connections to any node of the same organization."""
-    return _create_context(tls, tls.ca_file.read_text, is_server=False)
+    return _create_context(tls, lambda: _read_internal_authorities(tls), is_server=False)
 
 
 def create_store_client_context(tls: TlsFiles) -> ssl.SSLContext:
@@ -119,6 +129,21 @@ def _is_issued_by(certificate: x509.Certificate, authority_pem: str) -> bool:
     except (ValueError, TypeError, InvalidSignature):
         return False
     return True
+
+
+def is_worker_certificate(certificate: dict[str, Any]) -> bool:
+    """`certificate` is the verified `peercert` of a connection within an organization."""
+    return (("organizationalUnitName", Role.WORKER),) in certificate["subject"]
+
+
+def can_workers_open_store(tls: TlsFiles) -> bool:
+    """Return whether a worker in the organization's directory has a certificate of `ca_file`."""
+    authority_pem = tls.ca_file.read_text()
+    return any(
+        _is_issued_by(x509.load_pem_x509_certificate(path.read_bytes()), authority_pem)
+        for path in tls.ca_file.parent.glob("nodes/*-worker-*/identity.pem")
+        if path.parent.name.split("-")[-2] == "worker"
+    )
 
 
 def identify_site(connection: ssl.SSLObject | ssl.SSLSocket, members: Iterable[Member]) -> str:

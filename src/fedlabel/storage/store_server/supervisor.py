@@ -17,7 +17,7 @@ from fedlabel.errors import UnavailableError
 from fedlabel.storage.node.backoff import STABLE_SECONDS, RestartBackoff
 from fedlabel.storage.node.config import NodeConfig, StoreMember
 from fedlabel.storage.node.http_server import serve_https
-from fedlabel.storage.node.tls import create_internal_server_context
+from fedlabel.storage.node.tls import create_store_server_context
 from fedlabel.storage.store.gateway import Gateway, open_gateway
 from fedlabel.storage.store_server import admission
 from fedlabel.storage.store_server.admission import Action, MemberStatus
@@ -197,7 +197,7 @@ async def run_store_member(config: NodeConfig) -> None:
         application.add_routes(create_purge_routes(config, gateway, supervisor.archiver))
         application.add_routes(supervisor.archiver.create_routes())
         assert address is not None
-        context = create_internal_server_context(config.tls)
+        context = create_store_server_context(config.tls)
         async with serve_https(application, address, context, shutdown_timeout=_POLL_SECONDS):
             archiving = asyncio.create_task(supervisor.archiver.run_maintenance())
             try:

@@ -26,7 +26,7 @@ from fedlabel.services.site.api.services import SiteApi, SiteServices
 from fedlabel.services.web.accounts import Account
 from fedlabel.services.web.bodies import MAX_SMALL_CONTENT_BYTES
 from fedlabel.services.web.concurrency import CoalescedRead
-from fedlabel.services.web.endpoints import CAMERA, EXPERT, OPERATOR, Download, endpoint
+from fedlabel.services.web.endpoints import CAMERA, EXPERT, Download, endpoint
 from fedlabel.storage.tables.frames import FrameBatch
 
 MAX_FILE_BYTES = 128 * 1024**2
@@ -88,7 +88,7 @@ class PredictionApi(SiteApi):
         batches = _read_batches(model, content)
         return await asyncio.wrap_future(executor.submit(model.predict_groups, batches))
 
-    @endpoint("GET", "/v1/predictions/model", OPERATOR + EXPERT, download_type=ONNX_TYPE)
+    @endpoint("GET", "/v1/predictions/model", CAMERA + EXPERT, download_type=ONNX_TYPE)
     async def download_production_model(
         self, account: Account, known_digest: str = ""
     ) -> Download | None:

@@ -213,7 +213,7 @@ function describeRefusal({ status, message }, assignment) {
 
 async function sendOldestAnswer() {
   const [{ assignment, answer }] = storage.get("unsavedAnswers");
-  const description = `${assignment.frame_id} as “${describeAnswer(answer)}”`;
+  const description = `${assignment.frame_id ?? "your earlier answer"} as “${describeAnswer(answer)}”`;
   const path = `/v1/labels/${encodeURIComponent(assignment.assignment_id)}`;
   showSaveState("warning", `Saving ${description}…`);
   try {
@@ -224,9 +224,12 @@ async function sendOldestAnswer() {
     storage.set("savedCount", storage.get("savedCount") + (assignment.isCorrection ? 0 : 1));
     showSaveState("good", `Saved ${description}`);
   } catch (error) {
+    // The page is being unloaded, and the answers stay queued for the next sign-in.
+    if (error.status === 401) return new Promise(() => {});
     lastSaveFailure = `Could not save ${description}: ${describeRefusal(error, assignment)}`;
     showSaveState("bad", lastSaveFailure);
-    if (storage.get("unsavedAnswers").length === 1) storage.set("lastAnswer", { assignment });
+    const isLastShown = assignment.frame_id && storage.get("unsavedAnswers").length === 1;
+    if (isLastShown) storage.set("lastAnswer", { assignment });
   }
   if (assignment.assignment_id === openAssignmentId) openAssignmentId = null;
   storage.set("unsavedAnswers", storage.get("unsavedAnswers").slice(1));
@@ -263,12 +266,21 @@ async function confirmSignOut() {
   return confirm(`${warning} No other expert can answer it. Sign out anyway?`);
 }
 
+/** Omit the frames, because the token that was allowed to see them is no longer valid. */
+function getUnsavedData() {
+  const unsavedAnswers = storage.get("unsavedAnswers")?.map(({ assignment, answer }) => {
+    const { assignment_id, isCorrection } = assignment;
+    return { assignment: { assignment_id, isCorrection }, answer };
+  });
+  return unsavedAnswers?.length ? { unsavedAnswers } : null;
+}
+
 getElement("stop").checked = Boolean(storage.get("isStopped"));
 getElement("stop").onchange = ({ target }) => {
   storage.set("isStopped", target.checked);
   confirmPresence();
 };
-const sessionStart = startSession(["expert"], "Expert token", confirmSignOut);
+const sessionStart = startSession(["expert"], "Expert token", confirmSignOut, getUnsavedData);
 // Without a valid token, the site would refuse the answers, and the page would drop them.
 pendingSave = sessionStart.then(async () => {
   for (const _ of storage.get("unsavedAnswers") ?? []) await sendOldestAnswer();

@@ -101,7 +101,7 @@ export async function callApi(method, path, { timeoutMs = TIMEOUT_MS, retryPath,
         options.signal?.throwIfAborted();
         if (!(error instanceof ApiError)) continue;
         reportConnection(true);
-        if (error.status === 401) dispatchEvent(new Event("unauthorized"));
+        if (error.status === 401) dispatchEvent(new CustomEvent("unauthorized", { detail: error }));
         throw error;
       }
     }

@@ -4,7 +4,6 @@ import { ApiError, callApi, storage } from "./api.js";
 import { createBadge, createElement, createNote } from "./dom.js";
 import { watchRequest } from "./outage.js";
 
-const REVOCATION_MESSAGE = "Your token was revoked. Ask your operator for a new one.";
 const TOKEN_PATTERN = /^[\w.~+/=-]+$/;
 
 const ticker = new Worker("/ticker.js");
@@ -75,12 +74,25 @@ async function signIn(roles, tokenName) {
   }
 }
 
-/** Erase the token and all data of the session, and return to the sign-in form. */
-function endSession(reason = null) {
+function describeRejection({ message }) {
+  const cause = / expired at /.test(message) ? "has expired" : "was revoked";
+  return `Your token ${cause}. Ask your operator for a new one.`;
+}
+
+/**
+ * Erase the token and all data of the session, and return to the sign-in form. The entries of
+ * `getUnsavedData()` are kept for the next sign-in under the same name.
+ */
+function endSession(reason = null, getUnsavedData = () => null) {
   document.querySelector("main").hidden = true;
   // Running requests can write to the storage until the page is unloaded.
   addEventListener("pagehide", () => {
+    const [{ name }, unsavedData] = [storage.get("session"), getUnsavedData()];
     sessionStorage.clear();
+    if (unsavedData) {
+      for (const entry of Object.entries({ ...unsavedData, session: { name } })) storage.set(...entry);
+      reason += ` Sign in as ${name} in this tab to save your last answer.`;
+    }
     storage.set("signOutReason", reason);
   });
   window.onbeforeunload = null;
@@ -110,8 +122,9 @@ async function pollSession() {
 /**
  * Resolve with the session, and show the page, once a token with one of `roles` is known.
  * Signing out waits for `confirmSignOut()`, and is cancelled if that resolves with false.
+ * `getUnsavedData` is as in `endSession`, and applies if the server rejects the token.
  */
-export async function startSession(roles, tokenName, confirmSignOut = () => true) {
+export async function startSession(roles, tokenName, confirmSignOut = () => true, getUnsavedData) {
   // Browsers refuse a service worker if the certificate is untrusted. Only reloads depend on it.
   navigator.serviceWorker?.register("/service-worker.js", { type: "module" }).catch(() => {});
   const header = document.querySelector("header");
@@ -122,7 +135,8 @@ export async function startSession(roles, tokenName, confirmSignOut = () => true
 
   const isSignedIn = roles.includes(storage.get("session")?.role) && storage.get("token");
   const session = isSignedIn ? storage.get("session") : await signIn(roles, tokenName);
-  addEventListener("unauthorized", () => endSession(REVOCATION_MESSAGE), { once: true });
+  const handleRejection = ({ detail }) => endSession(describeRejection(detail), getUnsavedData);
+  addEventListener("unauthorized", handleRejection, { once: true });
   addEventListener("unhandledrejection", (event) => {
     if (event.reason.status === 401) event.preventDefault();
   });

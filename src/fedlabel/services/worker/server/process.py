@@ -45,7 +45,11 @@ from fedlabel.storage.node.accounts import AccountFile, AccountTable
 from fedlabel.storage.node.config import NodeConfig
 from fedlabel.storage.node.heap import IdleTrimmer
 from fedlabel.storage.node.http_server import serve_https
-from fedlabel.storage.node.tls import create_internal_client_context, create_internal_server_context
+from fedlabel.storage.node.tls import (
+    create_internal_client_context,
+    create_internal_server_context,
+    is_worker_certificate,
+)
 from fedlabel.storage.pool.frame_index import FrameIndex
 from fedlabel.storage.pool.merge import merge_segments
 
@@ -97,6 +101,15 @@ async def _translate_errors(request: web.Request, handler: Handler) -> web.Strea
         return web.Response(status=statuses.get(type(error), 400), text=str(error))
 
 
+@web.middleware
+async def _restrict_workers(request: web.Request, handler: Handler) -> web.StreamResponse:
+    """Workers only fetch segments from each other. Site servers do all writes."""
+    certificate = request.get_extra_info("peercert")
+    if request.method != "GET" and (not certificate or is_worker_certificate(certificate)):
+        raise web.HTTPForbidden(text="a worker's certificate permits only GET requests")
+    return await handler(request)
+
+
 class _WorkerApi:
     def __init__(self, replica: Replica, queries: QueryRunner) -> None:
         self._storage = replica.storage
@@ -110,7 +123,7 @@ class _WorkerApi:
 
     def create_application(self, config: NodeConfig) -> web.Application:
         application = web.Application(
-            middlewares=[_translate_errors], client_max_size=MAX_REQUEST_BYTES
+            middlewares=[_restrict_workers, _translate_errors], client_max_size=MAX_REQUEST_BYTES
         )
         segment_path, upload_lock = transport.get_segment_url_path("{name}"), UploadLock()
         application.add_routes(
