@@ -52,6 +52,15 @@ _SUSPENSION_EXPOSURE = (
     "unfinished queue. Each unit's privacy cap still holds. Sites that are suspended and resumed "
     "in the same files hide among each other."
 )
+_UNREACHABLE_EXPOSURE = (
+    "The open batch trains without the labels of {names}, so a defect that it lacks, or that "
+    "follows the resumption, can be attributed there. A round that waits there is aborted, and "
+    "what its sums have cost is not refunded."
+)
+OPTIONAL_EXPOSURE = (
+    "The alliance goes on without an optional site after its max_wait_hours, so that site's "
+    "defects, counts and attendance are not hidden, and required sites hide only among themselves."
+)
 _CLASS_EXPOSURE = (
     "The file does not say which site found the defect, but the other members learn who proposes "
     "it. Let a neutral party propose it, if that matters."
@@ -63,6 +72,11 @@ _file_argument = click.argument("file", type=INPUT_FILE)
 def _read_new_member(path: Path) -> Member:
     validate_new_calendar(member := read_toml(path, Member))
     return member
+
+
+def _describe_member(site: Member) -> str:
+    wait = f"  optional after {site.max_wait_hours:g} hours" if site.is_optional else ""
+    return f"{compute_fingerprint(site)}  {site.name}{wait}"
 
 
 def _describe_extractor(extractor: ExtractorSettings) -> str:
@@ -95,6 +109,10 @@ def _print_summary(
     advice = [_MANUAL_WARNING] if timing.manual_rounds else list_improvements(active, cadence)
     if names := ", ".join(settings.suspended_sites):
         exposure = f"{exposure} {_SUSPENSION_EXPOSURE.format(names=names)}".lstrip()
+    if names := ", ".join(settings.unreachable_sites or ()):
+        exposure = f"{exposure} {_UNREACHABLE_EXPOSURE.format(names=names)}"
+    if any(site.is_optional for site in settings.members):
+        exposure = f"{exposure} {OPTIONAL_EXPOSURE}".lstrip()
     lines = [
         f"Fingerprint:  {fingerprint}",
         f"Classes:      {', '.join(settings.classes)} ({settings.feature_count} features)",
@@ -117,7 +135,7 @@ def _print_summary(
         *(f"Advice:       {line}" for line in advice),
         f"Coordinator:  {compute_fingerprint(settings.coordinator)}  "
         + " ".join(settings.coordinator.urls),
-        *(f"Site:         {compute_fingerprint(site)}  {site.name}" for site in settings.members),
+        *(f"Site:         {_describe_member(site)}" for site in settings.members),
         *(
             f"Shift:        {site.name}  {describe_shift(site, shift)}"
             for site in settings.members
@@ -231,9 +249,16 @@ def remove_site(file: Path, name: str, evict: bool, already_removed: bool) -> No
 @federation.command("suspend-site")
 @_file_argument
 @click.argument("name")
-def suspend_site(file: Path, name: str) -> None:
+@click.option(
+    "--unreachable",
+    is_flag=True,
+    help="Skip the site's last round, because it is down. Its labels train once it has resumed.",
+)
+def suspend_site(file: Path, name: str, unreachable: bool) -> None:
     """Suspend a site in FILE. After one last round with it, the others continue without it."""
-    settings = federation_edits.set_suspension(read_federation(file), name, is_suspended=True)
+    settings = federation_edits.suspend_member(
+        read_federation(file), name, is_unreachable=unreachable
+    )
     _save_federation(file, settings)
 
 
@@ -242,7 +267,7 @@ def suspend_site(file: Path, name: str) -> None:
 @click.argument("name")
 def resume_site(file: Path, name: str) -> None:
     """End a site's suspension in FILE. It rejoins with its name, frames, labels and ledger."""
-    settings = federation_edits.set_suspension(read_federation(file), name, is_suspended=False)
+    settings = federation_edits.resume_member(read_federation(file), name)
     _save_federation(file, settings, _JOIN_EXPOSURE.format(name=name))
 
 

@@ -7,9 +7,11 @@ from pathlib import Path
 from typing import Any
 
 import click
+from msgspec.structs import replace
 
+from fedlabel.cli.federation import OPTIONAL_EXPOSURE
 from fedlabel.cli.options import image_directory_option, organization_option
-from fedlabel.cli.output import print_result
+from fedlabel.cli.output import print_progress, print_result
 from fedlabel.core.federation import WEEKDAYS, CoordinatorSettings, Member, Shift, Weekday
 from fedlabel.learning.calendars import validate_new_calendar
 from fedlabel.operations.deployment.membership import compute_fingerprint
@@ -135,6 +137,12 @@ site = click.Group("site")
     show_default="the mean of the other sites",
     help="The approximate volume, which sets the site's usual share of the picks (public).",
 )
+@click.option(
+    "--max-wait-hours",
+    type=float,
+    show_default="the site is required",
+    help="Make the site optional: the alliance waits this long for it, and its defects can show.",
+)
 @click.option("--workers", default=2, help="The number of workers.")
 @image_directory_option
 def initialize_site(
@@ -145,11 +153,15 @@ def initialize_site(
     listen: str | None,
     workers: int,
     image_directory: Path | None,
+    max_wait_hours: float | None,
     **declarations: Any,
 ) -> None:
     """Generate a site's keys, node configurations and systemd units."""
     topology = Topology(name, name, hosts, itertools.count(port), workers, listen)
     member = Member(name, "", **declarations)
+    if max_wait_hours is not None:
+        member = replace(member, max_wait_hours=max_wait_hours)
+        print_progress(OPTIONAL_EXPOSURE)
     validate_new_calendar(member)
     path = create_site(Organization(directory), topology, member, image_directory)
     _print_created(path, compute_fingerprint(read_toml(path, Member)))

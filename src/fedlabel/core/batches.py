@@ -1,5 +1,7 @@
 """The public state of the open batch, and of the daily label budget."""
 
+from collections.abc import Collection
+
 import msgspec
 from msgspec.structs import replace
 
@@ -30,10 +32,18 @@ class Batch(msgspec.Struct, frozen=True):
     """The expected picks of all sites."""
     first_test_time: int = 0
     """For a migrated batch, whose queues have no public length: timed rounds wait until then."""
+    finished_sites: tuple[str, ...] = ()
+    """The optional sites that had taken their slots at the last test."""
 
     @property
     def max_slot_count(self) -> int:
         return max((site.slot_count for site in self.sites.values()), default=0)
+
+    def is_waiting_for(self, site_name: str, time: int) -> bool:
+        """Return whether the batch stays open at `time` if the site has not finished."""
+        if (site := self.sites.get(site_name)) is None:
+            return False
+        return site.wait_seconds is None or time < self.drawn_at + site.wait_seconds
 
     def add_draw(self, query: DrawQuery, round_index: int, time: int) -> "Batch":
         sites = dict(self.sites)
@@ -43,6 +53,7 @@ class Batch(msgspec.Struct, frozen=True):
         return replace(
             self,
             sites=sites,
+            finished_sites=(),
             padding=query.padding,
             drawn_at=time,
             draw_round_index=round_index,
@@ -112,11 +123,14 @@ class Budget(msgspec.Struct, frozen=True):
         drawn = drawn.add_count(sum(site.drawn_count for site in sites.values()))
         return Budget(self.period_index + 1, drawn, sites)
 
-    def record_finished_slots(self, time: int) -> "Budget":
+    def record_finished_slots(self, time: int, late_sites: Collection[str] = ()) -> "Budget":
         """Slots that were finished when the day began are no backlog of that day."""
         if time > self.day * SECONDS_PER_DAY:
             return self
-        sites = {name: replace(site, backlog_count=0) for name, site in self.sites.items()}
+        sites = {
+            name: site if name in late_sites else replace(site, backlog_count=0)
+            for name, site in self.sites.items()
+        }
         return replace(self, sites=sites)
 
     def add_draw(self, query: DrawQuery) -> "Budget":

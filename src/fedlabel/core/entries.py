@@ -78,6 +78,8 @@ class Opening(msgspec.Struct, frozen=True):
     is_scheduled: bool
     federation: Federation | None = None
     """The federation file, if it has changed."""
+    absent_sites: tuple[str, ...] = ()
+    """The optional sites that the round omits."""
 
     def is_timed(self, federation: Federation) -> bool:
         """Return whether the round has paced slots and timing protection."""

@@ -4,6 +4,7 @@ import datetime
 import functools
 import math
 import re
+from collections.abc import Collection
 from typing import Literal, TypeAlias, get_args
 
 import msgspec
@@ -18,6 +19,7 @@ MIN_SITE_COUNT = 3
 MAX_SITE_COUNT = 128
 MAX_FEATURE_COUNT = 4096
 MAX_CLASS_COUNT = 64
+_MAX_WAIT_HOURS = 720
 FIXED_SETTINGS = ("feature_count", "learner", "allocation", "privacy")
 
 AdmissionHours: TypeAlias = Literal[1, 2, 3, 4, 6, 8, 12] | msgspec.UnsetType
@@ -79,8 +81,11 @@ class Member(_Settings, frozen=True):
     """The labels of one hour of the shifts, if experts start within 10 minutes of a release."""
     frame_seconds: float | None = None
     """The time between an expert's claims. It should cover the labeling of a defect."""
+    max_wait_hours: float | msgspec.UnsetType = msgspec.UNSET
+    """Makes the site optional: the alliance waits this long for it, and its defects can show."""
 
     def __post_init__(self) -> None:
+        _check_range("max_wait_hours", self.max_wait_hours or 0, 0, _MAX_WAIT_HOURS)
         _check_range("expert_count", self.expert_count, 0, 100_000)
         _check_range("daily_label_capacity", self.daily_label_capacity or 0, 0, 1e9)
         if self.hourly_label_capacity is not None:
@@ -94,6 +99,16 @@ class Member(_Settings, frozen=True):
     def has_experts(self) -> bool:
         """A site without experts has no eligible units, in any query over the pool."""
         return self.expert_count > 0 and self.daily_label_capacity != 0
+
+    @property
+    def max_wait_seconds(self) -> int | None:
+        """`None` for a required site."""
+        hours = self.max_wait_hours
+        return None if hours is msgspec.UNSET else round(3600 * hours)
+
+    @property
+    def is_optional(self) -> bool:
+        return self.max_wait_hours is not msgspec.UNSET
 
     def is_closed(self, date: datetime.date) -> bool:
         weekday = WEEKDAYS[date.weekday()]
@@ -237,6 +252,8 @@ class Federation(_Settings, frozen=True, dict=True):
     """The current name of each renamed class."""
     learner_options: dict[str, float] = {}
     format_version: Literal[3] = 3
+    unreachable_sites: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
+    """Those of `suspended_sites` that leave without a final training round."""
 
     def __hash__(self) -> int:
         return self._hash
@@ -262,17 +279,49 @@ class Federation(_Settings, frozen=True, dict=True):
             raise InvalidInputError(f"suspended_sites {self.suspended_sites} must be members")
         active_count = len(self.members) - len(set(self.suspended_sites))
         _check_range("the number of active sites", active_count, MIN_SITE_COUNT, MAX_SITE_COUNT)
+        if not set(self.unreachable_sites or ()) <= set(self.suspended_sites):
+            raise InvalidInputError(
+                f"unreachable_sites {self.unreachable_sites} must also be in suspended_sites"
+            )
+        self._check_required_count(active_count)
         if not set(self.evicted_sites).isdisjoint(self.site_names):
             raise InvalidInputError(f"evicted_sites {self.evicted_sites} must not be members")
         if not set(self.former_class_names.values()) <= set(self.classes):
             raise InvalidInputError("former_class_names must map to names in classes")
         if self.timing.admission_hours and not self._has_common_hours():
             raise InvalidInputError(
-                "admission_hours requires that all sites with experts declare shifts "
+                "admission_hours requires that all required sites with experts declare shifts "
                 "with the same hours and time_zone"
             )
         _check_unique("site names", list(self.site_names))
         _check_unique("masking keys", [member.masking_key for member in self.members])
+
+    def _check_required_count(self, active_count: int) -> None:
+        """Two honest sites are in every sum, whichever optional sites a coordinator omits."""
+        count, min_count = len(self.required_site_names), self.privacy.max_colluder_count + 2
+        if count < min(active_count, min_count):
+            raise InvalidInputError(
+                f"with optional sites, at least {min_count} active sites (max_colluder_count + 2) "
+                f"must be required, not {count}; remove max_wait_hours from {min_count - count} "
+                "more, or from all"
+            )
+
+    @functools.cached_property
+    def required_site_names(self) -> tuple[str, ...]:
+        """The sites that every round needs."""
+        names = (site.name for site in self.members if not site.is_optional)
+        return tuple(name for name in names if name not in self.suspended_sites)
+
+    @functools.cached_property
+    def pacing_members(self) -> tuple[Member, ...]:
+        """The teams whose calendars and sizes shape the batches: the required ones, if any."""
+        members = self.staffed_members
+        return tuple(member for member in members if not member.is_optional) or members
+
+    @property
+    def dropped_sites(self) -> tuple[str, ...]:
+        """The sites for which not even an open round waits."""
+        return self.evicted_sites + (self.unreachable_sites or ())
 
     @functools.cached_property
     def site_names(self) -> tuple[str, ...]:
@@ -307,13 +356,13 @@ class Federation(_Settings, frozen=True, dict=True):
     def _is_common_working_day(self, day: int) -> bool:
         """Return whether all sites work on `day`, and close on the same days of its week."""
         dates = [EPOCH_DATE + datetime.timedelta(day // 7 * 7 + index) for index in range(7)]
-        weeks = {tuple(map(member.is_closed, dates)) for member in self.staffed_members}
+        weeks = {tuple(map(member.is_closed, dates)) for member in self.pacing_members}
         return len(weeks) <= 1 and not any(week[day % 7] for week in weeks)
 
     def _has_common_hours(self) -> bool:
         schedules = {
             frozenset((site.time_zone, replace(shift, expert_count=0)) for shift in site.shifts)
-            for site in self.staffed_members
+            for site in self.pacing_members
         }
         return len(schedules) <= 1 and all(schedules)
 
@@ -336,7 +385,12 @@ class Federation(_Settings, frozen=True, dict=True):
     def select_active(self, leaving_members: tuple[Member, ...] = ()) -> "Federation":
         """Return the federation of a round: with `leaving_members`, and no suspended site."""
         members = tuple(site for site in self.members if site.name not in self.suspended_sites)
-        return replace(self, members=members + leaving_members, suspended_sites=())
+        members += leaving_members
+        return replace(self, members=members, suspended_sites=(), unreachable_sites=msgspec.UNSET)
+
+    def omit_sites(self, names: Collection[str]) -> "Federation":
+        members = tuple(site for site in self.members if site.name not in names)
+        return replace(self, members=members) if names else self
 
     def copy_classes(self, source: "Federation") -> "Federation":
         return replace(self, classes=source.classes, former_class_names=source.former_class_names)

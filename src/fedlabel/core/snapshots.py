@@ -6,29 +6,54 @@ from typing import Literal
 import numpy as np
 from msgspec.structs import replace
 
+from fedlabel.core import codec
 from fedlabel.core.batches import Batch
+from fedlabel.core.entries import Commit, Entry
 from fedlabel.core.federation import Federation
-from fedlabel.core.messages import SyncRequest
+from fedlabel.core.messages import Proposal, SyncRequest
 from fedlabel.core.refusals import require
 from fedlabel.core.replies import compute_restored_context, compute_sync_context, list_signers
-from fedlabel.core.state import PublicState
+from fedlabel.core.state import LogTail, PublicState
 
 _MAX_REPLICA_LAG = 2
 """Every step needs every site, so a current replica lacks at most one step and its abort."""
 
 
+def find_departure_tail(own: PublicState, snapshot: PublicState, name: str) -> LogTail | None:
+    """Return the end of the snapshot's log when the site left it, if its own log ends there."""
+    tail = snapshot.departure_tails.get(name)
+    return tail if tail and own.head_digest in tail.digests else None
+
+
+def find_missed_commit(own: PublicState, snapshot: PublicState, name: str) -> Proposal | None:
+    """Return the commit of the site's last round, if its log lacks only that entry."""
+    tail = find_departure_tail(own, snapshot, name)
+    if not tail or tail.commit_time is None or own.head_digest == tail.digests[-1]:
+        return None
+    entry = Entry(own.next_index, own.head_digest, tail.commit_time, Commit())
+    commit = Proposal(codec.encode(entry))
+    require(commit.digest == tail.digests[-1], "the missed commit has other bytes", "diverged_log")
+    return commit
+
+
 def has_missed_last_commit(own: PublicState, snapshot: PublicState, name: str) -> bool:
-    """Return whether a leaving site lacks only the closing entry of its last round."""
+    """The same for a leaving site whose departure an earlier release has logged without a tail."""
     is_leaving = own.round is not None and name in own.leaving_sites
-    return is_leaving and snapshot.departure_indexes.get(name) == own.next_index + 1
+    is_next = snapshot.departure_indexes.get(name) == own.next_index + 1
+    return is_leaving and is_next and name not in snapshot.departure_tails
 
 
 def is_joining(own: PublicState, snapshot: PublicState, name: str) -> bool:
-    """Return whether the site joins or resumes, and so has answered none of the missing steps."""
+    """Return whether the site joins or returns, and so has answered none of the missing steps."""
+    if snapshot.federation is None or name in snapshot.federation.site_names:
+        return False
     is_member = own.federation is not None and name in own.federation.site_names
-    has_left = not is_member or name in own.departed_sites
-    has_left |= has_missed_last_commit(own, snapshot, name)
-    return has_left and bool(snapshot.federation and name not in snapshot.federation.site_names)
+    if name not in snapshot.departure_tails:
+        has_left = not is_member or name in own.departed_sites
+        return has_left or has_missed_last_commit(own, snapshot, name)
+    # An earlier return may have ended after its snapshot.
+    has_snapshot = not is_member and own.next_index > snapshot.departure_indexes[name]
+    return has_snapshot or find_departure_tail(own, snapshot, name) is not None
 
 
 def verify_snapshot(
@@ -70,7 +95,7 @@ def verify_snapshot(
         context = compute_restored_context(restore_id, reply)
         if list_signers({sender: reply}, context, local):
             heads.setdefault(sender, (reply.replica_entry_count, reply.replica_digest))
-    if restore_id and heads.keys() >= set(local.select_active().site_names):
+    if restore_id and heads.keys() >= set(local.required_site_names):
         _verify_unsigned_state(own, state, local)
         return "attested" if _is_confirmed_by_replicas(state, heads.values()) else "all_restored"
     return "unsigned"

@@ -23,7 +23,7 @@ from fedlabel.core.entries import (
 from fedlabel.core.federation import SECONDS_PER_DAY, Federation
 from fedlabel.core.lineage import Lineage
 from fedlabel.core.mechanisms.barrier import BarrierQuery
-from fedlabel.core.mechanisms.draw import DrawQuery
+from fedlabel.core.mechanisms.draw import DrawQuery, SiteSlots
 from fedlabel.core.mechanisms.sums import CohortQuery, HistogramQuery, LabelQuery
 from fedlabel.errors import ConflictError
 
@@ -52,6 +52,15 @@ class Round(msgspec.Struct, frozen=True):
     """Set once all sites have stored their slots."""
 
 
+class LogTail(msgspec.Struct, frozen=True):
+    """Where the log of a site can end, if the site was in the last round."""
+
+    digests: tuple[bytes, ...] = ()
+    """The head's comes last. A commit needs every reply to the last step, and an abort none."""
+    commit_time: int | None = None
+    """That of the head, if it is a commit."""
+
+
 class PublicState(msgspec.Struct, frozen=True, dict=True):
     next_index: int = 0
     head_digest: bytes = b""
@@ -73,6 +82,11 @@ class PublicState(msgspec.Struct, frozen=True, dict=True):
     """Leaving sites whose last training round has been committed."""
     departure_indexes: dict[str, int] = {}
     """For each site that has left the roster, the first entry of its last absence."""
+    departure_tails: dict[str, LogTail] = {}
+    """For each site that is still away, the end of the log before that entry."""
+    tail: LogTail = LogTail()
+    last_site_versions: dict[str, int] = {}
+    """For each contributor that the latest model version omits, the last one that includes it."""
     round_index: int = -1
     is_scheduled: bool = False
     """Both are of the open round, or else of the last one."""
@@ -80,6 +94,8 @@ class PublicState(msgspec.Struct, frozen=True, dict=True):
     pending_query: StepQuery | None = None
     """The query whose sum the next entry opens."""
     batch: Batch = Batch()
+    backlogs: dict[str, SiteSlots] = {}
+    """Slots of closed batches that a site may not have taken. It gets no others until it has."""
     budget: Budget = Budget()
     assigned_estimate: float = 0.0
     cohorts: Cohorts = Cohorts()
@@ -109,10 +125,24 @@ class PublicState(msgspec.Struct, frozen=True, dict=True):
         """Whether a training round may commit without a version, which leaves the batch closed."""
         return not (self.lineage.version or self.leaving_sites)
 
+    @property
+    def absent_sites(self) -> tuple[str, ...]:
+        """The optional sites that the last round omitted."""
+        if not (self.federation and (file := self.federation_file)):
+            return ()
+        other_names = {*self.federation.site_names, *file.suspended_sites}
+        names = (site.name for site in file.members if site.is_optional)
+        return tuple(name for name in names if name not in other_names)
+
     def get_federation(self) -> Federation:
         if self.federation is None:
             raise ConflictError("no round has been opened yet")
         return self.federation
+
+    def get_last_version(self, site_name: str) -> int:
+        """Return the last model version whose label sums include the site, or 0."""
+        is_listed = site_name in self.published_lineage.sites
+        return self.last_site_versions.get(site_name, self.lineage.version * is_listed)
 
     def get_round(self) -> Round:
         if self.round is None:
@@ -140,16 +170,26 @@ class PublicState(msgspec.Struct, frozen=True, dict=True):
     def resolve_roster(self, opening: Opening) -> tuple[Federation, tuple[str, ...]]:
         """Return the federation of the round that `opening` begins, and its leaving sites."""
         desired = opening.federation or self.federation_file or self.get_federation()
-        active, current = desired.select_active(), self.federation
-        absent_names = {*active.site_names, *desired.evicted_sites}
+        active, current, absent = desired.select_active(), self.federation, opening.absent_sites
+        other_names = {*active.site_names, *desired.dropped_sites, *absent}
         members = current.members if current else ()
-        leaving = tuple(site for site in members if site.name not in absent_names)
+        leaving = tuple(site for site in members if site.name not in other_names)
         names = tuple(site.name for site in leaving)
         if current is None or set(names) <= set(self.departed_sites):
-            return active, ()
-        if set(desired.evicted_sites).isdisjoint(current.site_names):
-            return current.copy_classes(desired), names
-        return desired.select_active(leaving), names
+            return active.omit_sites(absent), ()
+        if set(desired.dropped_sites).isdisjoint(current.site_names):
+            return current.copy_classes(desired).omit_sites(absent), names
+        return desired.select_active(leaving).omit_sites(absent), names
+
+    def list_open_slots(self) -> dict[str, SiteSlots]:
+        """Return the slots that experts may still take, with those of a round's stored draw."""
+        batch = Batch() if self.batch.is_closed else self.batch
+        if self.round and self.round.draw:
+            batch = batch.add_draw(self.round.draw, self.round_index, self.time)
+        sites = {
+            name: item for name, item in batch.sites.items() if name not in batch.finished_sites
+        }
+        return self.backlogs | sites
 
 
 def apply_results(state: PublicState, entry: Entry) -> PublicState:
@@ -178,66 +218,108 @@ def apply_results(state: PublicState, entry: Entry) -> PublicState:
 
 def apply_action(state: PublicState, entry: Entry, digest: bytes) -> PublicState:
     """Apply the rest of `entry` to the result of `apply_results`."""
+    earlier_digests: tuple[bytes, ...]
+    digests, commit_time = (state.head_digest, digest), None
     if isinstance(entry.action, Step):
-        state = _apply_step(state, entry.action)
+        state, earlier_digests = _apply_step(state, entry.action), ()
     elif isinstance(entry.action, Abort):
-        state = replace(state, round=None)
+        state, earlier_digests = replace(state, round=None), state.tail.digests[:1]
     else:
-        state = _commit_round(state)
-    return replace(state, next_index=entry.index + 1, head_digest=digest)
+        state, earlier_digests, commit_time = _commit_round(state), (), entry.time
+    tail = LogTail((*earlier_digests, *digests), commit_time)
+    return replace(state, next_index=entry.index + 1, head_digest=digest, tail=tail)
 
 
 def _apply_total(state: PublicState, query: StepQuery, total: np.ndarray) -> PublicState:
     current = state.get_round()
     if isinstance(query, LearnerStepQuery):
         current = replace(current, learner_query_count=current.learner_query_count + 1)
-    elif isinstance(query, BarrierQuery) and total.item():
-        state = replace(state, batch=replace(state.batch, failed_test_time=query.test_time))
     elif isinstance(query, BarrierQuery):
-        budget = state.budget.record_finished_slots(query.test_time)
-        state = replace(state, batch=replace(state.batch, is_closed=True), budget=budget)
+        state = _apply_test(state, query, total)
     elif isinstance(query, DrawQuery):
         current = replace(current, draw=query)
         state = replace(state, budget=state.budget.add_draw(query))
     return replace(state, round=current)
 
 
+def _apply_test(state: PublicState, test: BarrierQuery, total: np.ndarray) -> PublicState:
+    batch, roster = state.batch, state.get_federation().site_names
+    finished = test.list_finished_sites(total)
+    backlogs = {name: slots for name, slots in state.backlogs.items() if name not in finished}
+    state = replace(state, backlogs=backlogs)
+    if batch.is_closed or not batch.sites:
+        return state
+    unfinished = [name for name in test.reporting_sites if name not in finished]
+    batch = replace(batch, finished_sites=tuple(sorted({*batch.finished_sites, *finished})))
+    if total[0] or any(batch.is_waiting_for(name, test.test_time) for name in unfinished):
+        return replace(state, batch=replace(batch, failed_test_time=test.test_time))
+    # A site that the file no longer lists never returns.
+    members = (state.federation_file or state.get_federation()).site_names
+    unfinished += (name for name in members if name not in (*roster, *batch.finished_sites))
+    backlogs = backlogs | {name: batch.sites[name] for name in unfinished if name in batch.sites}
+    budget = state.budget.record_finished_slots(test.test_time, backlogs)
+    return replace(state, batch=replace(batch, is_closed=True), backlogs=backlogs, budget=budget)
+
+
 def move_budget(state: PublicState, time: int) -> Budget:
     """Return the budget period that an entry at `time` would belong to."""
     if (day := time // SECONDS_PER_DAY) == state.budget.day:
         return state.budget
-    batch = Batch() if state.batch.is_closed else state.batch
-    if state.round and state.round.draw:
-        batch = batch.add_draw(state.round.draw, state.round_index, state.time)
     period = state.federation.timing.round_seconds if state.federation else 0
-    return state.budget.start_period(day, batch.sites, time - state.time > 2 * period + 300)
+    is_jump = time - state.time > 2 * period + 300
+    return state.budget.start_period(day, state.list_open_slots(), is_jump)
+
+
+def _plan_test(state: PublicState, federation: Federation, is_timed: bool) -> BarrierQuery | None:
+    """A round tests the open slots of its sites, also those of earlier batches."""
+    batch = state.batch
+    slots = {} if batch.is_closed else batch.sites
+    reporting_sites = tuple(
+        name
+        for name in federation.site_names
+        if name in state.backlogs or (name in slots and slots[name].wait_seconds is not None)
+    )
+    if not (slots or reporting_sites) or (is_timed and state.time < batch.first_test_time):
+        return None
+    return BarrierQuery(state.time, is_timed and batch.is_timed, reporting_sites)
+
+
+def _change_roster(state: PublicState, opening: Opening) -> PublicState:
+    federation, leaving_sites = state.resolve_roster(opening)
+    file, roster = opening.federation or state.federation_file, set(federation.site_names)
+    departures = sorted(set((state.federation or federation).site_names) - roster)
+    tails = state.departure_tails | dict.fromkeys(departures, state.tail)
+    known_names = {*(file or federation).site_names, *roster}
+    away_names = known_names - roster
+    return replace(
+        state,
+        federation_file=file,
+        federation=state.federation if federation == state.federation else federation,
+        leaving_sites=leaving_sites,
+        departed_sites=tuple(name for name in state.departed_sites if name in leaving_sites),
+        departure_indexes=state.departure_indexes | dict.fromkeys(departures, state.next_index),
+        departure_tails={name: tail for name, tail in tails.items() if name in away_names},
+        backlogs={name: slots for name, slots in state.backlogs.items() if name in known_names},
+    )
 
 
 def _open_round(state: PublicState, opening: Opening) -> PublicState:
-    federation, leaving_sites = state.resolve_roster(opening)
-    timing, batch, cohorts = federation.timing, state.batch, state.cohorts
-    is_timed, due_test = opening.is_timed(federation), None
-    if batch.sites and not batch.is_closed:
-        if not is_timed or state.time >= batch.first_test_time:
-            due_test = BarrierQuery(state.time, is_timed and batch.is_timed)
-    elif leaving_sites or not (is_timed and batch.is_timed and state.time < batch.empty_until):
+    state = _change_roster(state, opening)
+    federation, batch, cohorts = state.get_federation(), state.batch, state.cohorts
+    is_timed = opening.is_timed(federation)
+    is_early = is_timed and batch.is_timed and state.time < batch.empty_until
+    if not batch.sites and (state.leaving_sites or not is_early):
         batch = replace(batch, is_closed=True)
-    period = timing.get_admission_period(state.time)
+    period = federation.timing.get_admission_period(state.time)
     admits_all = not (is_timed and len(cohorts.ages))
     admits_all |= not (opening.is_scheduled or state.assigned_estimate)
     next_period = state.find_next_admission(federation, state.admission_period)
     if admits_all or not state.admission_period <= period < next_period:
         lifetime_seconds = federation.privacy.unit_lifetime_days * SECONDS_PER_DAY
         cohorts = cohorts.add_round(opening.round_index, state.age_seconds, lifetime_seconds)
-    has_site_left = set((state.federation or federation).site_names) - set(federation.site_names)
-    departures = dict.fromkeys(sorted(has_site_left), state.next_index)
+    due_test = _plan_test(state, federation, is_timed)
     return replace(
         state,
-        federation_file=opening.federation or state.federation_file,
-        federation=state.federation if federation == state.federation else federation,
-        leaving_sites=leaving_sites,
-        departed_sites=tuple(name for name in state.departed_sites if name in leaving_sites),
-        departure_indexes=state.departure_indexes | departures,
         round_index=opening.round_index,
         is_scheduled=opening.is_scheduled,
         round=Round(state.time, state.age_seconds, is_timed, admits_all, due_test),
@@ -275,8 +357,12 @@ def _commit_round(state: PublicState) -> PublicState:
     if current.has_label_step:
         batch = Batch(state.round_index, current.time, current.empty_until, current.is_timed, False)
         lineage = replace(lineage, version=lineage.version + 1, published_at=state.time)
-        state = replace(state, published_lineage=lineage, published_arrays={})
+        omitted_names = (name for name in lineage.sites if name not in lineage.members)
+        versions = {name: state.get_last_version(name) for name in omitted_names}
+        state = replace(state, published_lineage=lineage, last_site_versions=versions)
+        state = replace(state, published_arrays={})
         state = replace(state, departed_sites=state.leaving_sites)
+        lineage = replace(lineage, rosters=())
     if draw := current.draw:
         batch = batch.add_draw(draw, state.round_index, state.time)
         state = replace(state, assigned_estimate=state.assigned_estimate + draw.pick_count)

@@ -69,7 +69,7 @@ def validate_opening(
         and (
             opening.federation is None
             or (
-                federation == current.copy_classes(federation)
+                federation == current.copy_classes(federation).omit_sites(opening.absent_sites)
                 and name not in opening.federation.site_names
             )
         )
@@ -144,6 +144,8 @@ def _validate_draw(state: PublicState, query: DrawQuery) -> None:
     require((query.padding != "none") == is_timed, "only manual rounds have unpadded slots")
     has_open_slots = state.batch.sites and not state.batch.is_closed
     require(not (is_timed and has_open_slots), "the open batch already has slots")
+    eligible_names = set(federation.site_names) - set(state.backlogs)
+    require(query.sites.keys() <= eligible_names, "an absent or late site cannot get slots")
     allowances = {name: site.claim_allowance for name, site in query.sites.items()}
     require(
         budget.compute_claim_bound(allowances) <= federation.daily_label_budget,

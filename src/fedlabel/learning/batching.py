@@ -2,9 +2,12 @@
 
 import datetime
 import functools
+import itertools
+from collections.abc import Collection
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from fedlabel.core.accounting import MAX_FILLER_WEIGHT
 from fedlabel.core.batches import Batch, Budget
@@ -21,6 +24,7 @@ from fedlabel.learning.calendars import (
     get_frame_seconds,
 )
 from fedlabel.learning.slot_plans import MIN_PICK_COUNT, SlotPlan
+from fedlabel.learning.teams import Teams, compute_pool_share, fit_filled_batch, select_teams
 
 _SEARCH_STEP_SECONDS = 1800
 _SEARCH_DAY_COUNTS = (8, 64, 512)
@@ -39,6 +43,14 @@ class DrawPlan(NamedTuple):
     pick_count: float
     class_limit: float
     ordinary_count: int = 0
+    pool_share: float = 1.0
+    """The part of the pool at `sites`. The picks of all pools are `pick_count` divided by it."""
+
+
+class _TeamLoad(NamedTuple):
+    site: Member
+    day_count: float
+    wait_seconds: int | None = None
 
 
 def validate_daily_budget(federation: Federation) -> None:
@@ -61,18 +73,22 @@ def is_anyone_working(federation: Federation, time: int) -> bool:
     )
 
 
+def _mark_on_call(site: Member, times: np.ndarray) -> np.ndarray:
+    """Return whether the site has experts on call from each of `times` until the next."""
+    if not (site.hourly_label_capacity and site.shifts):
+        return np.zeros(len(times) - 1, np.bool_)
+    seconds = np.diff(compute_working_days(site, times[0], times)) * compute_staffed_seconds(site)
+    return np.asarray(seconds >= _MIN_STAFFED_SHARE * np.diff(times))
+
+
 @functools.lru_cache(maxsize=32)
 def list_common_rounds(federation: Federation, day: int) -> np.ndarray:
-    """Return the times of the day's rounds after which every site has experts on call."""
-    members, period = federation.staffed_members, federation.timing.round_seconds
-    if not all(site.hourly_label_capacity and site.shifts for site in members):
-        return np.zeros(0, int)
-    start = day * SECONDS_PER_DAY
+    """Return the times of the day's rounds after which every pacing site has experts on call."""
+    start, period = day * SECONDS_PER_DAY, federation.timing.round_seconds
     times = np.arange(start + -start % period, start + SECONDS_PER_DAY + period, period)
     is_common = times[:-1] < start + SECONDS_PER_DAY
-    for site in members:
-        seconds = np.diff(compute_working_days(site, start, times)) * compute_staffed_seconds(site)
-        is_common &= seconds >= _MIN_STAFFED_SHARE * period
+    for site in federation.pacing_members:
+        is_common &= _mark_on_call(site, times)
     return np.asarray(times[:-1][is_common])
 
 
@@ -89,16 +105,18 @@ def find_on_call_plan(federation: Federation, day: int) -> SlotPlan | None:
     )
 
 
-def _divide_budget(federation: Federation, budget: Budget, shares: np.ndarray) -> np.ndarray | None:
-    """Return each staffed site's allowance: what it may have claimed, and its share of the rest."""
-    names = [site.name for site in federation.staffed_members]
+def _divide_budget(teams: Teams, budget: Budget, shares: np.ndarray) -> np.ndarray | None:
+    """Return each team's allowance: its share of the budget, or what it may have claimed."""
+    names = [site.name for site in teams.federation.staffed_members]
     counts = np.array([max(1, budget.get_site(name).claim_count) for name in names])
     bound = budget.compute_claim_bound(dict(zip(names, counts.tolist(), strict=True)))
-    if (spare_count := federation.daily_label_budget - bound) < 0:
+    if (spare_count := teams.daily_label_budget - bound) < 0:
         return None
-    shortfalls = np.maximum(0, shares * (spare_count + counts.sum()) - counts)
-    additions = spare_count * shortfalls / max(shortfalls.sum(), _EPSILON)
-    return np.asarray(counts + additions + _EPSILON, int)
+    # The sum of the allowances is piecewise linear in the total that the shares divide.
+    totals = np.append(np.sort(counts / shares), (counts / shares).max() + spare_count)
+    sums = np.maximum(counts, totals[:, None] * shares).sum(axis=1)
+    total = np.interp(spare_count + counts.sum(), sums, totals)
+    return np.asarray(np.maximum(counts, total * shares) + _EPSILON, int)
 
 
 def _create_plan(
@@ -110,9 +128,9 @@ def _create_plan(
     return DrawPlan(padding, sites, float(plan.pick_count), float(plan.class_limit))
 
 
-def _plan_manual_draw(federation: Federation, budget: Budget) -> DrawPlan | None:
-    plan = slot_plans.plan_manual_draw(federation)
-    if (allowances := _divide_budget(federation, budget, plan.allowance_shares)) is None:
+def _plan_manual_draw(teams: Teams, budget: Budget) -> DrawPlan | None:
+    plan = slot_plans.plan_manual_draw(federation := teams.federation)
+    if (allowances := _divide_budget(teams, budget, plan.allowance_shares)) is None:
         return None
     count = min(plan.pick_count, allowances.sum() - budget.frame_estimate)
     if count < min(_MIN_LAST_PICK_COUNT, federation.daily_label_budget / 2):
@@ -120,9 +138,9 @@ def _plan_manual_draw(federation: Federation, budget: Budget) -> DrawPlan | None
     return _create_plan(federation, "none", plan._replace(pick_count=count), allowances, allowances)
 
 
-def _plan_filled_draw(federation: Federation, budget: Budget) -> DrawPlan | None:
-    plan = slot_plans.plan_filled_batch(federation)
-    if (allowances := _divide_budget(federation, budget, plan.allowance_shares)) is None:
+def _plan_filled_draw(teams: Teams, budget: Budget) -> DrawPlan | None:
+    plan = slot_plans.plan_filled_batch(federation := teams.federation)
+    if (allowances := _divide_budget(teams, budget, plan.allowance_shares)) is None:
         return None
     sites = [budget.get_site(site.name) for site in federation.staffed_members]
     # A claim that the allowance refuses would show the number of frames among earlier blanks.
@@ -130,32 +148,41 @@ def _plan_filled_draw(federation: Federation, budget: Budget) -> DrawPlan | None
         [site.drawn_count + site.backlog_count * site.is_backlog_private for site in sites]
     )
     # A batch that exceeds a whole day's budget is spread over the following days.
-    is_day_unused = not budget.compute_claim_bound({})
-    if not (is_day_unused or np.all(counts + plan.slot_counts <= allowances)):
+    is_pacing = slot_plans.mark_pacing_sites(federation)
+    pacing_counts = (site.claim_count for site in itertools.compress(sites, is_pacing))
+    is_day_unused = not (budget.drawn.carried_count or any(pacing_counts))
+    has_room = counts + plan.slot_counts <= allowances
+    if not (is_day_unused or has_room[is_pacing].all()):
         return None
     weights = np.full(len(sites), MAX_FILLER_WEIGHT)
     draw = _create_plan(federation, "fillers", plan, allowances, allowances, weights)
-    return draw._replace(ordinary_count=slot_plans.count_ordinary_units(federation, plan))
+    return draw._replace(
+        sites=dict(itertools.compress(draw.sites.items(), has_room | (counts == 0))),
+        ordinary_count=slot_plans.count_ordinary_units(federation, plan),
+    )
 
 
 def _plan_blank_draw(
-    federation: Federation, budget: Budget, day_plan: SlotPlan, round_count: int
+    teams: Teams, budget: Budget, day_plan: SlotPlan, round_count: int
 ) -> DrawPlan | None:
     """Spread what is left of `day_plan` over the `round_count` remaining rounds."""
+    federation = teams.federation
     members, total = federation.staffed_members, day_plan.pick_count
-    if (allowances := _divide_budget(federation, budget, day_plan.allowance_shares)) is None:
+    if (allowances := _divide_budget(teams, budget, day_plan.allowance_shares)) is None:
         return None
     backlogs = [budget.get_site(site.name).backlog_count for site in members]
     capacities = list(map(get_daily_capacity, members))
     # A backlog may be all frames, and a claim that the allowance refuses would show their number.
     draw_allowances = np.maximum(0, np.minimum(allowances, capacities) - backlogs)
     planned = np.minimum(day_plan.allowance_shares * federation.daily_label_budget, capacities)
-    remaining_count = total * min(1, (draw_allowances / planned).min()) - budget.frame_estimate
+    is_pacing = slot_plans.mark_pacing_sites(federation)
+    share = min(1, (draw_allowances / planned)[is_pacing].min())
+    remaining_count = total * share - budget.frame_estimate
     count = min(remaining_count, max(MIN_PICK_COUNT, remaining_count / round_count))
     while count >= _MIN_LAST_PICK_COUNT:
         limit = day_plan.class_limit * count / total
         slot_counts = slot_plans.count_round_slots(federation, count, limit)
-        if np.all(slot_counts <= day_plan.slot_counts):
+        if np.all((slot_counts <= day_plan.slot_counts)[is_pacing]):
             plan = SlotPlan(count, limit, slot_counts, day_plan.allowance_shares)
             return _create_plan(federation, "blanks", plan, allowances, draw_allowances)
         count *= 0.97
@@ -163,49 +190,76 @@ def _plan_blank_draw(
 
 
 def plan_draw(
-    federation: Federation, budget: Budget, time: int, is_timed: bool, is_scheduled: bool
+    federation: Federation,
+    budget: Budget,
+    time: int,
+    is_timed: bool,
+    is_scheduled: bool,
+    late_sites: Collection[str] = (),
 ) -> DrawPlan | None:
     """Return the draw of a round at `time`. A timed round's batch must have no slots yet."""
-    if not federation.staffed_members:
+    teams = select_teams(federation, budget, late_sites)
+    if (plan := _plan_team_draw(teams, budget, time, is_timed, is_scheduled)) is None:
+        return None
+    sites = {
+        site.name: replace(slots, wait_seconds=_plan_wait(site, federation, plan.padding, time))
+        for site in federation.staffed_members
+        if (slots := plan.sites.get(site.name))
+    }
+    return plan._replace(sites=sites, pool_share=compute_pool_share(federation, sites))
+
+
+def _plan_wait(site: Member, federation: Federation, padding: Padding, time: int) -> int | None:
+    """A batch with blanks lasts one round, so it waits for no optional team that is off duty."""
+    if site.is_optional and padding == "blanks":
+        times = np.array([time, time + federation.timing.round_seconds])
+        return site.max_wait_seconds if _mark_on_call(site, times)[0] else 0
+    return site.max_wait_seconds
+
+
+def _plan_team_draw(
+    teams: Teams, budget: Budget, time: int, is_timed: bool, is_scheduled: bool
+) -> DrawPlan | None:
+    if not (federation := teams.federation).staffed_members:
         return None
     if not is_timed:
-        return _plan_manual_draw(federation, budget)
+        return _plan_manual_draw(teams, budget)
     if day_plan := find_on_call_plan(federation, budget.day):
         times, period = list_common_rounds(federation, budget.day), federation.timing.round_seconds
         remaining_times = times[times > time - period / 2]
         if len(remaining_times) and remaining_times[0] <= time + period / 2:
-            return _plan_blank_draw(federation, budget, day_plan, len(remaining_times))
-        return None if is_scheduled else _plan_blank_draw(federation, budget, day_plan, len(times))
+            return _plan_blank_draw(teams, budget, day_plan, len(remaining_times))
+        return None if is_scheduled else _plan_blank_draw(teams, budget, day_plan, len(times))
     if is_scheduled and not is_anyone_working(federation, time):
         return None
-    return _plan_filled_draw(federation, budget)
+    return _plan_filled_draw(fit_filled_batch(teams, budget), budget)
 
 
 @functools.lru_cache(maxsize=16)
 def find_end_time(
-    federation: Federation, start_time: int, day_counts: tuple[float, ...], padding: Padding
+    federation: Federation, start_time: int, loads: tuple[_TeamLoad, ...], padding: Padding
 ) -> int:
-    """Return the first round by which each staffed site has worked for its `day_counts`.
+    """Return the first round by which each team has worked off its load, or its wait has passed.
 
     The slack of a batch with `padding` must have passed too.
     """
     period = federation.timing.round_seconds
     step = period * max(1, _SEARCH_STEP_SECONDS // period)
 
-    def find_index(site: Member, day_count: float, times: np.ndarray) -> int:
-        seconds = get_frame_seconds(site, federation.timing)
+    def find_index(load: _TeamLoad, times: np.ndarray) -> int:
+        seconds = get_frame_seconds(load.site, federation.timing)
         end_times = times - compute_slack_seconds(seconds, federation.timing, padding)
-        working_days = compute_working_days(site, start_time, end_times)
-        return int(working_days.searchsorted(day_count - _EPSILON))
+        working_days = compute_working_days(load.site, start_time, end_times)
+        index = working_days.searchsorted(load.day_count - _EPSILON)
+        if load.wait_seconds is None:
+            return int(index)
+        return int(min(index, times.searchsorted(start_time + load.wait_seconds)))
 
     for search_day_count in _SEARCH_DAY_COUNTS:
         offsets = np.arange(step, search_day_count * SECONDS_PER_DAY, step)
         times = start_time - start_time % period + offsets
         index = max(
-            (
-                find_index(site, days, times)
-                for site, days in zip(federation.staffed_members, day_counts, strict=True)
-            ),
+            (find_index(load, times) for load in loads),
             default=offsets.searchsorted(SECONDS_PER_DAY),
         )
         if index < len(times):
@@ -216,7 +270,8 @@ def find_end_time(
 
 def plan_empty_until(federation: Federation, time: int) -> int:
     """An import's version waits for a working day of every site, so that its time names none."""
-    return find_end_time(federation, time, (1.0,) * len(federation.staffed_members), "none")
+    loads = tuple(_TeamLoad(site, 1.0) for site in federation.pacing_members)
+    return find_end_time(federation, time, loads, "none")
 
 
 def forecast_end_time(federation: Federation, batch: Batch, slowdown: float = 1.0) -> int:
@@ -224,14 +279,17 @@ def forecast_end_time(federation: Federation, batch: Batch, slowdown: float = 1.
     if not batch.sites:
         return batch.empty_until
     period = federation.timing.round_seconds
-    day_counts = tuple(
-        min(1, period / compute_staffed_seconds(site)) * _BLANK_ROUND_SHARE * slowdown
-        if batch.padding == "blanks"
-        else slots.slot_count * slowdown / compute_daily_slot_count(site, federation.timing)
-        for site in federation.staffed_members
-        for slots in [batch.sites.get(site.name, SiteSlots(0, 1, 1))]
-    )
-    day_count = max((site.slot_count - 1) // site.claim_allowance for site in batch.sites.values())
+
+    def compute_load(site: Member) -> _TeamLoad:
+        slots = batch.sites.get(site.name, SiteSlots(0, 1, 1, wait_seconds=0))
+        day_count = slots.slot_count / compute_daily_slot_count(site, federation.timing)
+        if batch.padding == "blanks":
+            day_count = min(1, period / compute_staffed_seconds(site)) * _BLANK_ROUND_SHARE
+        return _TeamLoad(site, day_count * slowdown, slots.wait_seconds)
+
+    required = (site for site in batch.sites.values() if site.wait_seconds is None)
+    day_count = max(((site.slot_count - 1) // site.claim_allowance for site in required), default=0)
     last_day = batch.drawn_at // SECONDS_PER_DAY + day_count * (batch.padding == "fillers")
-    time = find_end_time(federation, batch.drawn_at, day_counts, batch.padding)
+    loads = tuple(map(compute_load, federation.staffed_members))
+    time = find_end_time(federation, batch.drawn_at, loads, batch.padding)
     return max(time, last_day * SECONDS_PER_DAY + period, batch.first_test_time)

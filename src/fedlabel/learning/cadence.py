@@ -69,6 +69,7 @@ def forecast_cadence(federation: Federation, start_time: int) -> Cadence:
     if members := federation.staffed_members:
         capacities = [compute_daily_slot_count(site, timing) for site in members]
         loads = slot_plans.plan_filled_batch(federation).slot_counts / capacities
+        loads *= slot_plans.mark_pacing_sites(federation)
         days = [compute_working_days(site, start_time, np.array([end_time])) for site in members]
         limiting_site, day_count = (
             members[loads.argmax()].name,

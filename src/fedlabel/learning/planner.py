@@ -66,7 +66,8 @@ def create_context(state: PublicState) -> RoundContext:
     cohort_rho = (budget - cohorts.charges) * charge_to_rho(1)
     limits = PickLimits()
     if plan := _plan_draw(state):
-        limits = PickLimits(round(plan.pick_count), plan.class_limit, plan.ordinary_count)
+        pick_count = round(plan.pick_count / plan.pool_share)
+        limits = PickLimits(pick_count, plan.class_limit, plan.ordinary_count)
     return RoundContext(
         round_index=state.round_index,
         query_index=current.learner_query_count,
@@ -93,8 +94,9 @@ def _plan_draw(state: PublicState) -> batching.DrawPlan | None:
     # A leaving site's last training round must not leave it a new queue.
     if has_open_slots or is_stale or state.leaving_sites:
         return None
+    federation, budget, late_sites = state.get_federation(), state.budget, state.backlogs
     return batching.plan_draw(
-        state.get_federation(), state.budget, state.time, current.is_timed, state.is_scheduled
+        federation, budget, state.time, current.is_timed, state.is_scheduled, late_sites
     )
 
 
@@ -129,7 +131,7 @@ def _plan_final_query(state: PublicState, context: RoundContext) -> FinalQuery:
     picks = learner.plan_picks(state.learner, context) if plan else None
     if plan is None or picks is None or count_expiry_gap_days(state):
         return ConfirmationQuery()
-    count = float(picks.expected_count)
+    count = float(picks.expected_count) * plan.pool_share
     if plan.padding != "none" and count < _MIN_PLANNED_SHARE * plan.pick_count:
         return ConfirmationQuery()
     day, group_counts = state.budget.day, picks.group_counts if plan.padding == "fillers" else ()

@@ -1,7 +1,8 @@
 """How many slots each site gets in a batch, from the federation file alone. See journal/slots.md.
 
 A site must have full-weight slots for its usual share of the picks and for all picks of one class,
-so that a defect's picks do not depend on which site holds it.
+so that a defect's picks do not depend on which site holds it. An optional site gets what its team
+can take, and limits nobody.
 """
 
 import bisect
@@ -45,6 +46,12 @@ _DAY_CLASS_SHARE = 0.25
 _DAY_MARGIN_STDS = 1.0
 """The daily allowance cuts all kinds of picks alike, so each site loses about the same share."""
 _ROUND_MARGIN_STDS = 2.5
+_OPTIONAL_CLASS_SHARE = 0.5
+"""An optional site has slots for this part of the class limit, and that part of a site's budget."""
+_OPTIONAL_MARGIN_STDS = 1.0
+_MIN_OPTIONAL_SLOT_COUNT = 8
+_USUAL_OPTIONAL_SLOT_COUNT = 20
+"""Both are without the cutoff's margin."""
 _RESPONSE_SECONDS = 540
 """From a round until its experts on call have started, which takes them up to 10 minutes."""
 
@@ -59,7 +66,7 @@ class SlotPlan(NamedTuple):
     """In proportion to these, the sites divide the daily budget."""
 
 
-@functools.lru_cache(maxsize=4)
+@functools.lru_cache(maxsize=32)
 def compute_site_shares(federation: Federation) -> np.ndarray:
     """Return each staffed site's usual share of the picks."""
     members = federation.staffed_members
@@ -70,25 +77,50 @@ def compute_site_shares(federation: Federation) -> np.ndarray:
     return np.asarray(np.array(volumes, float) / sum(volumes))
 
 
+@functools.lru_cache(maxsize=32)
+def mark_pacing_sites(federation: Federation) -> np.ndarray:
+    """Return whether each staffed site is among `Federation.pacing_members`."""
+    names = {site.name for site in federation.pacing_members}
+    return np.array([site.name in names for site in federation.staffed_members], np.bool_)
+
+
+def count_affordable_optional_sites(federation: Federation) -> int:
+    """Return for how many optional teams a day's budget has slots beside those of the others."""
+    margin = get_slot_noise(federation.privacy, has_fillers=True).compute_cutoff_margin()
+    pacing_count = len(federation.pacing_members) * (margin + _BATCH_SLOT_RANGE[1])
+    spare_count = max(
+        federation.daily_label_budget - pacing_count, federation.daily_label_budget / 2
+    )
+    return max(1, int(spare_count // (margin + _USUAL_OPTIONAL_SLOT_COUNT)))
+
+
+def _compute_site_budget(federation: Federation) -> float:
+    """Return the part of the daily budget that a pacing site can count on."""
+    weights = np.where(mark_pacing_sites(federation), 1, _OPTIONAL_CLASS_SHARE)
+    return float(federation.daily_label_budget / weights.sum())
+
+
 def _add_margin(counts: np.ndarray, std_count: float) -> np.ndarray:
     return np.asarray(counts + std_count * np.sqrt(counts))
 
 
 def _compute_loads(federation: Federation, pick_count: float, class_limit: float) -> np.ndarray:
     """Return each site's expected picks if it alone holds a class that reaches `class_limit`."""
-    return np.asarray(class_limit + compute_site_shares(federation) * (pick_count - class_limit))
+    limits = class_limit * np.where(mark_pacing_sites(federation), 1, _OPTIONAL_CLASS_SHARE)
+    return np.asarray(limits + compute_site_shares(federation) * (pick_count - limits))
 
 
-@functools.lru_cache(maxsize=4)
+@functools.lru_cache(maxsize=32)
 def plan_filled_batch(federation: Federation) -> SlotPlan:
     """Plan a batch whose spare slots take fillers. The smallest team needs most of a day for it."""
     members, shares = federation.staffed_members, compute_site_shares(federation)
     budget = federation.daily_label_budget
     capacities = np.array([compute_daily_slot_count(site, federation.timing) for site in members])
     margin = get_slot_noise(federation.privacy, has_fillers=True).compute_cutoff_margin()
-    smallest = min(capacities.min(), budget / len(members))
+    is_pacing = mark_pacing_sites(federation)
+    smallest = min(capacities[is_pacing].min(), _compute_site_budget(federation))
     size_range = np.add(_BATCH_SLOT_RANGE, margin)
-    size = min(smallest, np.clip(_BATCH_DAY_SHARE * capacities.min(), *size_range))
+    size = min(smallest, np.clip(_BATCH_DAY_SHARE * capacities[is_pacing].min(), *size_range))
     size = max(size, smallest / _MAX_DAILY_BATCH_COUNT, margin + _MIN_SLOT_COUNT)
     max_counts = np.minimum(size / smallest * capacities, MAX_SLOT_COUNT)
 
@@ -101,12 +133,16 @@ def plan_filled_batch(federation: Federation) -> SlotPlan:
             np.array(_CLASS_EXCESS_FACTOR * limit), _BATCH_MARGIN_STDS
         )
         counts = np.maximum(counts, int(min(size, excess_count)))
+        loads = _compute_loads(federation, pick_count, limit)
+        optional_counts = np.minimum(margin + _add_margin(loads, _OPTIONAL_MARGIN_STDS), max_counts)
+        optional_counts = np.maximum(optional_counts, margin + _MIN_OPTIONAL_SLOT_COUNT)
+        counts = np.where(is_pacing, counts, optional_counts.astype(int))
         return SlotPlan(pick_count, limit, counts, counts / counts.sum())
 
     def find_largest_plan(max_total: float) -> SlotPlan:
         def is_too_large(pick_count: int) -> bool:
             counts = plan_slots(pick_count).slot_counts
-            return bool(np.any(counts > max_counts) or counts.sum() > max_total)
+            return bool(np.any(is_pacing & (counts > max_counts)) or counts.sum() > max_total)
 
         return plan_slots(max(1, bisect.bisect(range(10**7), False, key=is_too_large) - 1))
 
@@ -120,10 +156,11 @@ def plan_filled_batch(federation: Federation) -> SlotPlan:
 
 def count_daily_batches(federation: Federation, plan: SlotPlan) -> float:
     """Return how many batches with fillers the budget and the slowest site allow in a day."""
-    members, timing = federation.staffed_members, federation.timing
+    members, timing = federation.pacing_members, federation.timing
     capacities = [compute_daily_slot_count(site, timing) for site in members]
     count = federation.daily_label_budget / plan.slot_counts.sum()
-    return float(min(math.floor(count) or count, (capacities / plan.slot_counts).min()))
+    slot_counts = plan.slot_counts[mark_pacing_sites(federation)]
+    return float(min(math.floor(count) or count, (capacities / slot_counts).min()))
 
 
 def count_ordinary_units(federation: Federation, plan: SlotPlan) -> int:
@@ -164,19 +201,21 @@ def plan_on_call_day(federation: Federation, round_count: int) -> SlotPlan:
     turn_counts = (work_seconds - slacks - seconds) / seconds
     max_counts = (turn_counts * list(map(count_on_duty_experts, members))).astype(int)
     noise = get_slot_noise(federation.privacy, has_fillers=False)
+    is_pacing = mark_pacing_sites(federation)
+    smallest = min(capacities[is_pacing].min(), _compute_site_budget(federation))
 
     def plan_day(pick_count: int) -> tuple[SlotPlan, bool]:
         draw_count = max(1, min(round_count, pick_count // MIN_PICK_COUNT))
         margin = noise.compute_day_margin(draw_count)
-        limit = _DAY_CLASS_SHARE * (min(capacities.min(), budget / len(members)) - margin)
+        limit = _DAY_CLASS_SHARE * (smallest - margin)
         limit = min(max(limit, federation.max_exclusive_share * pick_count), pick_count)
         loads = margin + _add_margin(
             _compute_loads(federation, pick_count, limit), _DAY_MARGIN_STDS
         )
+        loads = np.where(is_pacing, loads, np.minimum(loads, capacities))
         counts = count_round_slots(federation, pick_count / draw_count, limit / draw_count)
-        fits = (
-            np.all(loads <= capacities) and loads.sum() <= budget and np.all(counts <= max_counts)
-        )
+        fits = np.all(((loads <= capacities) & (counts <= max_counts))[is_pacing])
+        fits &= loads.sum() <= budget
         return SlotPlan(pick_count, limit, max_counts, loads / loads.sum()), bool(fits)
 
     count = bisect.bisect(range(budget + 1), False, key=lambda count: not plan_day(count)[1]) - 1
@@ -186,8 +225,10 @@ def plan_on_call_day(federation: Federation, round_count: int) -> SlotPlan:
 def count_round_slots(federation: Federation, pick_count: float, class_limit: float) -> np.ndarray:
     """Return each site's slots in one draw with blanks.
 
-    They are equal, so that a class that exceeds `class_limit` is cut alike at any site.
+    Those of the pacing sites are equal, so that a class beyond `class_limit` is cut alike at each.
     """
     margin = get_slot_noise(federation.privacy, has_fillers=False).compute_cutoff_margin()
     loads = _add_margin(_compute_loads(federation, pick_count, class_limit), _ROUND_MARGIN_STDS)
-    return np.full(len(loads), min(margin + math.ceil(loads.max()), MAX_SLOT_COUNT))
+    is_pacing = mark_pacing_sites(federation)
+    loads[is_pacing] = loads[is_pacing].max()
+    return np.asarray(np.minimum(margin + np.ceil(loads).astype(int), MAX_SLOT_COUNT))

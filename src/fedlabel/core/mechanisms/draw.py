@@ -28,6 +28,8 @@ class SiteSlots(msgspec.Struct, frozen=True):
     """The frames that all draws of this UTC day may queue at the site."""
     filler_weight: int = 0
     """Out of `FULL_WEIGHT`."""
+    wait_seconds: int | None = None
+    """For an optional site: this long after the draw, the batch can close without it."""
 
 
 class _EmptyQuery(msgspec.Struct, frozen=True):

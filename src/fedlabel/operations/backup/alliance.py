@@ -105,9 +105,9 @@ def _check_roster(
             f"the checkpoint of {latest.site} belongs to another federation; if all keys were "
             "rotated, install the current federation file there and export it again"
         )
-    required = set(state.federation.site_names) - set(state.departed_sites)
-    required.update(federation.select_active().site_names)
-    if missing := required - {*federation.evicted_sites, *(item.site for item in checkpoints)}:
+    required = set(state.federation.required_site_names) - set(state.departed_sites)
+    required.update(federation.required_site_names)
+    if missing := required - {*federation.dropped_sites, *(item.site for item in checkpoints)}:
         raise InvalidInputError(
             f"the checkpoints of {', '.join(sorted(missing))} are missing; "
             "add them, or evict a site that will never return"

@@ -1,5 +1,6 @@
 """Edits of the classes, the members and the keys in a federation file."""
 
+from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
 from fedlabel.core.federation import CoordinatorSettings, Federation, Member
@@ -39,14 +40,31 @@ def rename_class(federation: Federation, old_name: str, new_name: str) -> Federa
     )
 
 
-def set_suspension(federation: Federation, name: str, *, is_suspended: bool) -> Federation:
+def _omit_name(names: tuple[str, ...] | UnsetType, name: str) -> tuple[str, ...]:
+    return tuple(item for item in names or () if item != name)
+
+
+def suspend_member(federation: Federation, name: str, *, is_unreachable: bool) -> Federation:
+    """A site that fails before its last round can be suspended again, as unreachable."""
     federation.get_member(name)
-    if (name in federation.suspended_sites) == is_suspended:
-        raise InvalidInputError(
-            f"site {name!r} is {'already' if is_suspended else 'not'} suspended"
-        )
+    unreachable_sites = federation.unreachable_sites or ()
+    if name in (unreachable_sites if is_unreachable else federation.suspended_sites):
+        raise InvalidInputError(f"site {name!r} is already suspended")
     return replace(
-        federation, suspended_sites=tuple(sorted({*federation.suspended_sites} ^ {name}))
+        federation,
+        suspended_sites=tuple(sorted({*federation.suspended_sites, name})),
+        unreachable_sites=tuple(sorted([*unreachable_sites, *[name] * is_unreachable])) or UNSET,
+    )
+
+
+def resume_member(federation: Federation, name: str) -> Federation:
+    federation.get_member(name)
+    if name not in federation.suspended_sites:
+        raise InvalidInputError(f"site {name!r} is not suspended")
+    return replace(
+        federation,
+        suspended_sites=_omit_name(federation.suspended_sites, name),
+        unreachable_sites=_omit_name(federation.unreachable_sites, name) or UNSET,
     )
 
 
@@ -71,9 +89,12 @@ def remove_member(
         federation.get_member(name)
         evicted_sites = federation.evicted_sites
     members = tuple(member for member in federation.members if member.name != name)
-    suspended_sites = tuple(site for site in federation.suspended_sites if site != name)
     return replace(
-        federation, members=members, evicted_sites=evicted_sites, suspended_sites=suspended_sites
+        federation,
+        members=members,
+        evicted_sites=evicted_sites,
+        suspended_sites=_omit_name(federation.suspended_sites, name),
+        unreachable_sites=_omit_name(federation.unreachable_sites, name) or UNSET,
     )
 
 

@@ -9,7 +9,7 @@ from fedlabel.core.accounting import Purpose, compute_budgets
 from fedlabel.core.accounts import ReducedWeights
 from fedlabel.core.batches import Batch, Budget
 from fedlabel.core.day_counter import DayCounter, EarlierDay
-from fedlabel.core.state import PublicState
+from fedlabel.core.state import LogTail, PublicState
 from fedlabel.learning.sections import write_sections
 from fedlabel.learning.settings import compute_learner_settings
 from fedlabel.operations.migration.format_3 import OldPublicState, OldSiteState, decode_public_state
@@ -75,6 +75,11 @@ def convert_public_state(
         min_member_index=max(state.min_member_index, state.next_index - lag),
         round=None,
         pending_query=None,
+        # The replay knows only a part of these, and cannot reproduce the bytes of an old commit.
+        tail=LogTail((state.head_digest,)),
+        departure_tails={},
+        lineage=replace(state.lineage, rosters=()),
+        published_lineage=replace(state.published_lineage, rosters=()),
         batch=_convert_batch(old),
         budget=_convert_budget(old),
     )

@@ -6,7 +6,7 @@ thus replace an entry that a site has stored.
 """
 
 import asyncio
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 
 from fedlabel.core.entries import Abort, Step
 from fedlabel.core.messages import Proposal, SiteLink, SyncRequest, Versions
@@ -16,7 +16,14 @@ from fedlabel.storage.store.log import ReplicatedLog
 
 
 class AbortGuard:
-    def __init__(self, link: SiteLink, log: ReplicatedLog[PublicState, Proposal]) -> None:
+    def __init__(
+        self,
+        link: SiteLink,
+        log: ReplicatedLog[PublicState, Proposal],
+        can_omit: Callable[[PublicState, str], bool],
+    ) -> None:
+        """An omitted site that holds another entry cannot rejoin, so it cannot fork the log."""
+        self._can_omit = can_omit
         self._link = link
         self._log = log
         self._step_digest = b""
@@ -30,7 +37,7 @@ class AbortGuard:
             self._deliverable_digest = proposal.digest
 
     async def list_unconfirmed_sites(
-        self, state: PublicState, evicted_sites: Collection[str]
+        self, state: PublicState, dropped_sites: Collection[str]
     ) -> dict[str, str]:
         """Return the sites that must answer before the head of `state` is sent, with a status."""
         if state.round or state.head_digest == self._deliverable_digest:
@@ -41,7 +48,11 @@ class AbortGuard:
             self._deliverable_digest = state.head_digest
             return {}
         site_names = state.get_federation().site_names
-        return {name: "pending" for name in site_names if name not in evicted_sites}
+        return {
+            name: "pending"
+            for name in site_names
+            if not (name in dropped_sites or self._can_omit(state, name))
+        }
 
     async def confirm_sites(
         self, state: PublicState, versions: Versions, statuses: dict[str, str]
@@ -58,7 +69,7 @@ class AbortGuard:
                 status = "unreachable"
             if status == "ok":  # The site holds the abort, so a coordinator has confirmed it.
                 statuses.clear()
-            elif status in ("behind", "restored"):
+            elif status in ("behind", "restored") or self._can_omit(state, name):
                 statuses.pop(name, None)
             elif name in statuses:
                 statuses[name] = status

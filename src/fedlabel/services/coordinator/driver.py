@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import logging
 import math
+import time
 from collections.abc import Awaitable, Callable, Iterator, Mapping, Sequence
 from functools import cache, partial
 
@@ -38,6 +39,7 @@ from fedlabel.learning import planner
 from fedlabel.learning.settings import get_versions
 from fedlabel.services.coordinator.abort_guard import AbortGuard
 from fedlabel.services.coordinator.exchange import Exchange
+from fedlabel.services.coordinator.omissions import OmissionPolicy
 from fedlabel.services.coordinator.rounds import (
     CURRENT_KEY,
     VERSIONS_KEY,
@@ -53,6 +55,7 @@ from fedlabel.services.protocol.holds import compute_reply_timeout
 from fedlabel.services.protocol.models import ModelRegistry, create_lineage_writes
 from fedlabel.services.web.concurrency import CoalescedRead, run_inline
 from fedlabel.services.web.stalls import select_stalls
+from fedlabel.storage.node.clock import Clock
 from fedlabel.storage.node.timeline import start_timeline
 from fedlabel.storage.store.interface import Store
 from fedlabel.storage.store.log import ReplicatedLog
@@ -117,10 +120,12 @@ class RoundDriver:
         refine_reasons: Callable[[Mapping[str, str]], dict[str, str]] = dict,
         run_blocking: Callable[[Callable[[], Proposal]], Awaitable[Proposal]] = run_inline,
         preferred_servers: dict[str, str] | None = None,
+        clock: Clock = time.time,
     ) -> None:
         """`preferred_servers` is the link's own table, which both coordinators keep equal."""
         self._preferred_servers = {} if preferred_servers is None else preferred_servers
         self.log = open_alliance_log(store)
+        self.omissions = OmissionPolicy(get_federation, clock)
         self._latest_state = CoalescedRead(self.log.refresh)
         self._refine_reasons = refine_reasons
         self._run_blocking = run_blocking
@@ -128,7 +133,7 @@ class RoundDriver:
         """The loop time at which the last exchange times out."""
         self._get_federation = get_federation
         self._link = VersionRelay(link)
-        self._abort_guard = AbortGuard(link, self.log)
+        self._abort_guard = AbortGuard(link, self.log, self.omissions.can_omit)
         self._store = store
         self._rounds = RoundRegistry(store)
         self._waiting_for: dict[str, str] = {}
@@ -306,54 +311,73 @@ class RoundDriver:
     ) -> Proposal | None:
         """Return `None` if the round is aborted before its first entry."""
         summary, opening = stored.current.summary, None
-        request: Request
+        abort = Proposal(codec.encode(planner.plan_abort(state)))
         if state.round is None:
             if summary.is_abort_requested:
                 return None
-            desired, file = self._get_federation(), state.federation_file
-            is_new = desired != file and desired.can_replace(file or state.federation)
-            opening = Opening(
-                summary.round_index,
-                summary.is_scheduled,
-                desired if is_new else None,
-            )
-            with _catch_planning_errors():
-                federation, _ = state.resolve_roster(opening)
-                request = SyncRequest(self._get_versions(), state.head_digest, opening=opening)
-        else:
-            federation = state.get_federation()
-            last = last or await self.log.read_record(state.next_index - 1)
-            request = StepRequest(self._get_versions(), last)
-        abort = Proposal(codec.encode(planner.plan_abort(state)))
-        if await self._should_abort(summary, state):
+            opening, exchange, replies = await self._prepare_round(stored, state)
+        elif await self._should_abort(summary, state):
             return abort
-        get_context = cache(partial(compute_reply_context, state, opening))
-        exchange = self._create_exchange(
-            state, federation.site_names, request, federation, get_context
-        )
-        if (replies := await self._run_exchange(stored, state, exchange)) is None:
+        else:
+            last = last or await self.log.read_record(state.next_index - 1)
+            request, federation = StepRequest(self._get_versions(), last), state.get_federation()
+            get_context = cache(partial(compute_reply_context, state, None))
+            exchange = self._create_exchange(
+                state, federation.site_names, request, federation, get_context
+            )
+            replies = await self._run_exchange(stored, state, exchange)
+        if replies is None:
             return abort
         vectors = {name: reply.vector for name, reply in replies.items()}
         total, signed, endorsements = open_sum(vectors.values()), exchange.signed_replies, {}
         if verifier_count := count_verifiers(state):
             # Any members may verify. Those that replied first are up, and have fast links.
             verifiers = list(replies)[:verifier_count]
-            request = VerifyRequest(request.versions, state.head_digest, signed, vectors)
+            check = VerifyRequest(self._get_versions(), state.head_digest, signed, vectors)
             get_context = cache(partial(compute_sum_context, state.head_digest, total))
-            exchange = self._create_exchange(state, verifiers, request, federation, get_context)
+            signers = state.get_federation()
+            exchange = self._create_exchange(state, verifiers, check, signers, get_context)
             if await self._run_exchange(stored, state, exchange) is None:
                 return abort
             signed, vectors, endorsements = reduce_to_receipts(signed), {}, exchange.signed_replies
-        time = compute_entry_time(state, [reply.time for reply in replies.values()])
+        entry_time = compute_entry_time(state, [reply.time for reply in replies.values()])
 
         def create_proposal() -> Proposal:
-            entry = planner.plan_entry(state, time, total, opening)
+            entry = planner.plan_entry(state, entry_time, total, opening)
             proposal = Proposal(codec.encode(entry), signed, vectors, endorsements)
             validate_entry(state, proposal.entry)
             return proposal
 
         with _catch_planning_errors():  # A fit can take seconds, and heartbeats must continue.
             return await self._run_blocking(create_proposal)
+
+    async def _prepare_round(
+        self, stored: StoredRound, state: PublicState
+    ) -> tuple[Opening, Exchange, dict[str, Reply] | None]:
+        """Repeat the prepare phase without the optional sites that fail, until all accept."""
+        summary, desired, file = (
+            stored.current.summary,
+            self._get_federation(),
+            state.federation_file,
+        )
+        is_new = desired != file and desired.can_replace(file or state.federation)
+        opening = Opening(summary.round_index, summary.is_scheduled, desired if is_new else None)
+        optional_names = [site.name for site in desired.members if site.is_optional]
+        statuses = self._refine_reasons(dict.fromkeys(optional_names, "pending"))
+        absent_names = self.omissions.select_absent_sites(state, statuses)
+        while True:
+            opening = replace(opening, absent_sites=tuple(sorted(absent_names)))
+            with _catch_planning_errors():
+                federation, _ = state.resolve_roster(opening)
+                request = SyncRequest(self._get_versions(), state.head_digest, opening=opening)
+            get_context = cache(partial(compute_reply_context, state, opening))
+            exchange = self._create_exchange(
+                state, federation.site_names, request, federation, get_context
+            )
+            replies = await self._run_exchange(stored, state, exchange)
+            if not exchange.omitted_sites:
+                return opening, exchange, replies
+            absent_names.update(exchange.omitted_sites)
 
     async def _handle_planning_error(
         self, stored: StoredRound, state: PublicState, error: _PlanningError
@@ -372,8 +396,8 @@ class RoundDriver:
         """Training or an encoder fit is interrupted only for a site that can never answer."""
         if state.round is None:
             return False
-        evicted_sites, statuses = self._get_federation().evicted_sites, self._waiting_for.values()
-        if "restored" in statuses or not self._waiting_for.keys().isdisjoint(evicted_sites):
+        dropped_sites, statuses = self._get_federation().dropped_sites, self._waiting_for.values()
+        if "restored" in statuses or not self._waiting_for.keys().isdisjoint(dropped_sites):
             return True
         if any(status in _REJECTIONS for status in statuses):
             return summary.is_abort_requested or await self._is_round_of_other_release()
@@ -410,27 +434,32 @@ class RoundDriver:
         )
 
     async def _list_unconfirmed_sites(self, state: PublicState) -> dict[str, str]:
-        evicted_sites = self._get_federation().evicted_sites
-        return await self._abort_guard.list_unconfirmed_sites(state, evicted_sites)
+        dropped_sites = self._get_federation().dropped_sites
+        return await self._abort_guard.list_unconfirmed_sites(state, dropped_sites)
 
-    async def _collect_replies(self, state: PublicState, exchange: Exchange) -> dict[str, Reply]:
+    async def _collect_replies(
+        self, state: PublicState, exchange: Exchange, timeout_seconds: float
+    ) -> dict[str, Reply] | None:
         """Run `exchange` once the head of `state` may be sent."""
+        can_omit = partial(self.omissions.can_omit, state)
         unconfirmed = await self._list_unconfirmed_sites(state)
         while unconfirmed:
             self._waiting_for = unconfirmed
             await self._abort_guard.confirm_sites(state, self._get_versions(), unconfirmed)
             await asyncio.sleep(POLL_SECONDS if unconfirmed else 0)
         self._waiting_for = exchange.waiting_for
-        return await exchange.collect_replies()
+        replies = await exchange.collect_replies(can_omit, timeout_seconds)
+        self.omissions.record_omissions(state, exchange.omitted_sites)
+        return None if exchange.omitted_sites else replies
 
     async def _run_exchange(
         self, stored: StoredRound, state: PublicState, exchange: Exchange
     ) -> dict[str, Reply] | None:
-        """Return the replies of all called sites, or `None` if the round must be aborted."""
+        """Return the replies of all called sites, or `None` if it cannot go on with them."""
         self._waiting_for, federation = exchange.waiting_for, self._get_federation()
         timeout_seconds = compute_reply_timeout(federation.timing, state, exchange.request)
         self._reply_deadline = asyncio.get_running_loop().time() + timeout_seconds
-        task = asyncio.create_task(self._collect_replies(state, exchange))
+        task = asyncio.create_task(self._collect_replies(state, exchange, timeout_seconds))
         monitor = asyncio.create_task(self._monitor_round(stored, state, federation))
         try:
             await asyncio.wait([task, monitor], return_when=asyncio.FIRST_COMPLETED)
@@ -467,8 +496,10 @@ class RoundDriver:
             is_aborted = isinstance(action, Abort)
             summary = summarize_round(stored.current.summary, state, next_state, is_aborted)
             writes = stored.current.create_writes(summary)
+            if not is_aborted:
+                self.omissions.record_commit(state)
             if summary.model_version:
-                writes |= create_lineage_writes(next_state.lineage)
+                writes |= create_lineage_writes(next_state.published_lineage)
         expected = {CURRENT_KEY: stored.revision}
         if await self.log.append(state, proposal, expected, writes, next_state) is None:
             raise _InterruptedError
@@ -480,9 +511,9 @@ class RoundDriver:
     async def _deliver_closing(
         self, stored: StoredRound, state: PublicState, proposal: Proposal | None
     ) -> None:
-        evicted_sites = self._get_federation().evicted_sites
+        dropped_sites = self._get_federation().dropped_sites
         site_names = [
-            name for name in state.get_federation().site_names if name not in evicted_sites
+            name for name in state.get_federation().site_names if name not in dropped_sites
         ]
         request = SyncRequest(
             self._get_versions(), state.head_digest, [proposal] if proposal else []

@@ -1,9 +1,10 @@
-"""Sends one request to every site and retries until all have answered."""
+"""Sends one request to every site and retries until all have answered or may be omitted."""
 
 import asyncio
 import contextlib
 import time
 from collections.abc import Callable, Sequence
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -34,6 +35,9 @@ _FIRST_RETRY_SECONDS = 0.01
 _MAX_RETRY_SECONDS = 0.25
 _CLOCK_RETRY_SECONDS = 1.0
 _MAX_REPLY_AGE_SECONDS = 10
+_OMISSION_POLL_SECONDS = 0.2
+_PROGRESS_STATUSES = ("pending", "behind", "restored")
+"""Those of a site that may only need time, or another member's signature for its snapshot."""
 # Every step needs every site, so a member lacks at most an unanswered step and a closing entry.
 MAX_MISSING_ENTRY_COUNT = 2
 
@@ -59,6 +63,8 @@ class Exchange:
     ) -> None:
         self.waiting_for = dict.fromkeys(site_names, "pending")
         """The sites that have not answered, with the last status of each."""
+        self.omitted_sites: dict[str, str] = {}
+        """Those of them without which the exchange has ended."""
         self.signed_replies: dict[str, SignedReply] = {}
         self._signers = {site.name: site for site in signers.members} if signers else {}
         self._get_context = get_context
@@ -72,19 +78,29 @@ class Exchange:
         self._replies: dict[str, Reply] = {}
         self._reply_times: dict[str, float] = {}
 
-    async def collect_replies(self) -> dict[str, Reply]:
-        """Return the replies in the order of their arrival."""
+    async def collect_replies(
+        self, can_omit: Callable[[str], bool], timeout_seconds: float
+    ) -> dict[str, Reply]:
+        """Return the replies in the order of their arrival.
+
+        It ends early if all missing sites `can_omit`, and each has failed or timed out.
+        """
         start_time, seconds = time.time(), take_activity_seconds()
-        await self._call_all_sites()
-        times = [reply.time for reply in self._replies.values()]
+        call_all_sites = partial(self._call_all_sites, can_omit, timeout_seconds)
+        await call_all_sites(self.waiting_for)
+        times = [reply.time for reply in self._replies.values()] or [0]
         sets_time = not isinstance(self._state.pending_query, LearnerStepQuery)
-        if sets_time and max(times) - min(times) > _MAX_REPLY_AGE_SECONDS:
+        is_stale = sets_time and max(times) - min(times) > _MAX_REPLY_AGE_SECONDS
+        if is_stale and not self.omitted_sites:
             # After a long wait for one site, the early replies no longer tell the time.
-            await self._call_all_sites()
-        while outliers := self._list_clock_outliers():
+            await call_all_sites(self.waiting_for)
+        while not self.omitted_sites and (outliers := self._list_clock_outliers()):
             self.waiting_for.update(dict.fromkeys(outliers, "invalid_time"))
-            await asyncio.sleep(_CLOCK_RETRY_SECONDS)
-            await self._call_all_sites(is_reported=False)
+            if all(map(can_omit, outliers)):
+                self.omitted_sites = dict.fromkeys(outliers, "invalid_time")
+            else:
+                await asyncio.sleep(_CLOCK_RETRY_SECONDS)
+                await call_all_sites({})
         self.waiting_for.clear()
         take_activity_seconds()  # Discards the polls during the exchange.
         name, entry_count = describe_request(self.request), self._state.next_index
@@ -136,12 +152,29 @@ class Exchange:
         times = {name: reply.time for name, reply in self._replies.items()}
         return list_clock_outliers(self._state, opening, times) if opening else []
 
-    async def _call_all_sites(self, is_reported: bool = True) -> None:
-        reasons = self.waiting_for if is_reported else {}
+    async def _call_all_sites(
+        self, can_omit: Callable[[str], bool], timeout_seconds: float, reasons: dict[str, str]
+    ) -> None:
+        get_time = asyncio.get_running_loop().time
+        deadline = get_time() + timeout_seconds
         reasons.update(dict.fromkeys(self._site_names, "pending"))
         async with asyncio.TaskGroup() as group:
-            for name in self._site_names:
-                group.create_task(self._call_until_answered(name, reasons))
+            tasks = {
+                name: group.create_task(self._call_until_answered(name, reasons))
+                for name in self._site_names
+            }
+            await asyncio.sleep(0)  # A site that is not connected fails at once.
+            while reasons:
+                statuses = {name: self.waiting_for.get(name, "pending") for name in reasons}
+                names = [name for name in reasons if statuses[name] in _PROGRESS_STATUSES]
+                if get_time() > deadline:
+                    statuses, names = statuses | dict.fromkeys(names, "overdue"), []
+                if not (names := names or [name for name in reasons if not can_omit(name)]):
+                    self.omitted_sites = statuses
+                    break
+                await asyncio.wait([tasks[names[-1]]], timeout=_OMISSION_POLL_SECONDS)
+            for task in tasks.values():
+                task.cancel()
 
     async def _call_until_answered(self, site_name: str, reasons: dict[str, str]) -> None:
         delay_seconds = _FIRST_RETRY_SECONDS

@@ -62,6 +62,7 @@ class _Coordinator:
             self._link.refine_reasons,
             asyncio.to_thread,
             self._link.preferred_servers,
+            clock,
         )
         self._scheduler: Scheduler = Scheduler(get_federation, rounds, clock, self._driver.wake)
         api = CoordinatorApi(
@@ -108,8 +109,9 @@ class _Coordinator:
 
     async def _check_dependencies(self) -> None:
         await self._store.check_quota()
-        if not all(map(self._link.is_site_connected, self._get_federation().site_names)):
-            raise UnavailableError("not every site is connected to this coordinator")
+        names = self._get_federation().required_site_names
+        if not all(map(self._link.is_site_connected, names)):
+            raise UnavailableError("not every required site is connected to this coordinator")
 
 
 async def run_coordinator(config: NodeConfig) -> None:

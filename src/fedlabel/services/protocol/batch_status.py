@@ -58,7 +58,7 @@ def describe_batch(state: PublicState) -> BatchStatus | None:
             (state.time // period + 1) * period, 0 if batch.sites else batch.empty_until
         )
         next_test_at = datetime.fromtimestamp(test_time, UTC)
-    plan = batching.plan_draw(federation, budget, state.time, batch.is_timed, is_scheduled=False)
+    plan = batching.plan_draw(federation, budget, state.time, batch.is_timed, False, state.backlogs)
     return BatchStatus(
         first_round_index=batch.first_round_index,
         opened_at=datetime.fromtimestamp(batch.opened_at, UTC),

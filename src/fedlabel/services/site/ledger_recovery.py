@@ -66,8 +66,9 @@ async def recover_ledger(
     if newest.position[0] > current.next_index:  # The alliance has lost an answered step too.
         newest, is_attested = own, False
     is_absent = site_name not in current.get_federation().site_names
-    if is_absent and newest.position[0] >= current.departure_indexes.get(site_name, math.inf):
-        newest = create_replica(SiteState(current, newest.ledger))  # A suspended site pays nothing.
+    # The entry that ends a round charges nothing, and neither does a round without the site.
+    if is_absent and newest.position[0] + 1 >= current.departure_indexes.get(site_name, math.inf):
+        newest = create_replica(SiteState(current, newest.ledger))
     # The store reaches into the aborted round, so it has every correction that the round could use.
     has_all_corrections = (
         is_attested
@@ -78,8 +79,9 @@ async def recover_ledger(
     tail_charge, sequence = _bound_tail_charge(newest, current, last_proposals), restore.sequence
     has_all_accounts = is_attested and newest.has_label_cutoff and tail_charge is not None
     has_all_steps = is_attested and newest.label_bounds == get_label_bounds(current)
+    version_range = min_version, current.get_last_version(site_name)
     saved = await publish_saved_labels(
-        store, backup, current, min_version, newest.ledger if has_all_steps else None
+        store, backup, current, version_range, newest.ledger if has_all_steps else None
     )
     ledger = await _recover_labels(
         store, backup, saved, newest, current, is_attested, has_all_corrections, has_all_accounts

@@ -6,7 +6,7 @@ from datetime import UTC, date, datetime, timedelta
 import msgspec
 
 from fedlabel.core.federation import Federation
-from fedlabel.core.lineage import Lineage
+from fedlabel.core.lineage import Lineage, Roster
 from fedlabel.core.state import PublicState
 
 
@@ -48,17 +48,20 @@ def describe_schedule(
 
 
 class ModelVersion(msgspec.Struct, frozen=True):
-    """`sites` lists every contributor so far, and `members` those of the last included round."""
+    """`sites` lists every contributor so far, and `members` those of the last included round.
+
+    `rosters` gives the sites of each round since the previous version.
+    """
 
     version: int
     published_at: datetime | None
     rounds: list[int]
     sites: tuple[str, ...]
     members: tuple[str, ...]
+    rosters: tuple[Roster, ...]
 
 
 def describe_model(lineage: Lineage) -> ModelVersion:
     published_at = convert_time(lineage.published_at)
-    return ModelVersion(
-        lineage.version, published_at, lineage.rounds, lineage.sites, lineage.members
-    )
+    sites = lineage.sites, lineage.members, lineage.rosters
+    return ModelVersion(lineage.version, published_at, lineage.rounds, *sites)

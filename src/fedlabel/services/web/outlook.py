@@ -48,7 +48,7 @@ def _format_forecast(time: float, is_overdue: bool) -> str:
 
 def _get_budget_at(state: PublicState, time: float) -> Budget:
     day, budget = int(time // SECONDS_PER_DAY), state.budget
-    open_slots = {} if state.batch.is_closed else state.batch.sites
+    open_slots = state.backlogs | ({} if state.batch.is_closed else state.batch.sites)
     return budget if day == budget.day else budget.start_period(day, open_slots)
 
 
@@ -115,7 +115,7 @@ def _describe_scheduled_rounds(state: PublicState, schedule: Schedule) -> Outloo
     is_idle = not (state.round or batch.sites or state.leaving_sites) and state.lineage.round_ranges
     # The planner omits a draw for which the pool has too few frames.
     has_missed_draw = is_idle and batching.plan_draw(
-        federation, state.budget, state.time, True, True
+        federation, state.budget, state.time, True, True, state.backlogs
     )
     if is_idle and not state.assigned_estimate and (has_missed_draw or not state.lineage.version):
         return Outlook(

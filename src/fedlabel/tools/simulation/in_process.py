@@ -82,7 +82,9 @@ class InProcessAlliance:
 
     def create_driver(self, link: SiteLink | None = None) -> RoundDriver:
         """Return a new coordinator replica. Assign it to `driver` to simulate a restart."""
-        return RoundDriver(lambda: self.federation, self.store, link or self)
+        return RoundDriver(
+            lambda: self.federation, self.store, link or self, clock=lambda: self.time
+        )
 
     async def call(self, site_name: str, request: Request) -> Reply:
         """Implement `SiteLink`."""

@@ -157,7 +157,8 @@ class RecordBuilder:
             return await self.pool_reader.draw_slots(state, query, self._identity.noise)
         if isinstance(query, BarrierQuery):
             is_finished = await self.is_batch_finished(state, query)
-            return ExactSum(query.compute_vector(is_finished, self._identity.noise))
+            identity = self._identity
+            return ExactSum(query.compute_vector(identity.name, is_finished, identity.noise))
         return await self.pool_reader.compute_sum(state, query)
 
     async def is_batch_finished(self, state: SiteState, test: BarrierQuery) -> bool:

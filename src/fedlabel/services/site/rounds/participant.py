@@ -10,6 +10,7 @@ from typing import NoReturn
 from msgspec.structs import replace
 
 from fedlabel.core import codec
+from fedlabel.core.absences import validate_absences
 from fedlabel.core.accounting import compute_budgets
 from fedlabel.core.entries import Abort, Commit, Step, list_queries
 from fedlabel.core.federation import Federation, TimingSettings
@@ -30,7 +31,8 @@ from fedlabel.core.replies import (
     compute_sync_context,
     sign_reply,
 )
-from fedlabel.core.snapshots import is_joining, verify_snapshot, verify_upgrade
+from fedlabel.core.snapshots import find_missed_commit, is_joining, verify_snapshot, verify_upgrade
+from fedlabel.core.state import PublicState
 from fedlabel.core.validation import validate_opening
 from fedlabel.errors import UnavailableError
 from fedlabel.learning.settings import get_versions
@@ -46,7 +48,7 @@ from fedlabel.services.site.labels.log import close_epochs
 from fedlabel.services.site.pending_classes import adopt_class_order, prepare_classes
 from fedlabel.services.site.rounds.entry_records import RecordBuilder, SiteIdentity
 from fedlabel.services.site.rounds.pool_sums import BlockingRunner
-from fedlabel.services.site.rounds.records import SiteRecord, SnapshotRecord
+from fedlabel.services.site.rounds.records import EntryRecord, SiteRecord, SnapshotRecord
 from fedlabel.services.site.rounds.reply_delay import (
     HoldBackoff,
 )
@@ -279,6 +281,7 @@ class Participant:
         require(is_member, "this site is not in the round's roster", "unapproved_federation")
         if opening:
             validate_opening(public, opening, local, self.name, self._identity.is_simulation)
+            validate_absences(public, opening, reply.time)
             await prepare_classes(self._store, federation, self.name in leaving_sites)
             if opening.is_timed(federation):
                 period = self._get_admission_period(federation.timing, reply.time)
@@ -370,6 +373,8 @@ class Participant:
                 has_joined or is_upgrading or has_lost_steps(self.name, state, request)
             ):
                 return None
+            if is_attested and not state.restore:
+                state = await self._apply_missed_commit(state, public)
         elif not is_upgrading:
             return None
         elif public.min_member_index <= own.next_index <= public.next_index == public.first_index:
@@ -381,6 +386,11 @@ class Participant:
             self._store, self.name, state, request, is_attested, self._clock()
         )
         return await self._append_record(state, record, create_departure_writes(self.name, public))
+
+    async def _apply_missed_commit(self, state: SiteState, attested: PublicState) -> SiteState:
+        """The attested state proves that commit, so it needs no replies."""
+        commit = find_missed_commit(state.public, attested, self.name)
+        return await self._store_entry(state, EntryRecord(commit), {}, {}) if commit else state
 
     async def _apply_proposal(
         self, state: SiteState, proposal: Proposal, is_void: bool = False
@@ -397,11 +407,20 @@ class Participant:
             expected[LAST_IMPORT_KEY] = await announce_draw(self._store)
             writes[DRAW_KEY] = b""
         record = await self.builder.build_record(state, proposal, is_void, self._timer.allow_scan)
+        return await self._store_entry(state, record, writes, expected)
+
+    async def _store_entry(
+        self,
+        state: SiteState,
+        record: EntryRecord,
+        writes: dict[str, bytes | None],
+        expected: dict[str, int],
+    ) -> SiteState:
         prepared = prepare_action(state, record)
         next_state, public = finish_action(prepared, record), prepared.public
-        if proposal.entry.opening and self.name not in public.leaving_sites:
+        if record.proposal.entry.opening and self.name not in public.leaving_sites:
             writes[DEPARTURE_KEY] = None
-        if isinstance(action, Commit):
+        if isinstance(record.proposal.entry.action, Commit):
             await write_round_outputs(
                 self._store, self._models, self.name, prepared, next_state.public
             )

@@ -39,7 +39,8 @@ REFRESH_LEAD_SECONDS = 60
 
 def predict_step(state: SiteState, time: int, pool_sequence: int) -> tuple[SiteState, StepQuery]:
     """Return the first query after a passed barrier in a round at `time`, and its state."""
-    opening: Opening | None = Opening(state.public.round_index + 1, is_scheduled=True)
+    round_index, absent_sites = state.public.round_index + 1, state.public.absent_sites
+    opening: Opening | None = Opening(round_index, is_scheduled=True, absent_sites=absent_sites)
     total = np.zeros(0, np.int64)
     while True:
         entry = plan_entry(state.public, time, total, opening)

@@ -56,6 +56,7 @@ async def write_round_outputs(
     """Apply the commit that leads from `state` to `committed` to the queue and the models."""
     writes = [_queue_draw(store, site_name, state)]
     if (version := committed.lineage.version) > state.public.lineage.version:
-        writes.append(models.save_version(committed.lineage, export_classifier(committed)))
+        classifier = export_classifier(committed)
+        writes.append(models.save_version(committed.published_lineage, classifier))
         writes.append(publish_labels(store, state.ledger.labels, version))
     await asyncio.gather(*writes)

@@ -6,7 +6,7 @@ from fedlabel.core import codec
 from fedlabel.core.entries import Step
 from fedlabel.core.ledger import Ledger
 from fedlabel.core.messages import SyncRequest
-from fedlabel.core.snapshots import has_missed_last_commit
+from fedlabel.core.snapshots import find_departure_tail, has_missed_last_commit
 from fedlabel.core.state import PublicState, move_budget
 from fedlabel.learning.settings import export_classifier
 from fedlabel.services.protocol.models import ModelRegistry
@@ -69,7 +69,9 @@ async def prepare_installation(
         models = ModelRegistry(store)
         if await models.get_latest_version() != public.lineage.version:
             await models.save_version(public.published_lineage, export_classifier(public))
-        await publish_labels(store, ledger.labels, version + 1)
+        # An aborted round gives a label its account, but the next version may omit the site.
+        if public.get_last_version(site_name) > version:
+            await publish_labels(store, ledger.labels, version + 1)
     if has_lost_steps(site_name, state, request) or not is_attested:
         current = public
         if public.federation is None and request.opening:  # The log is empty.
@@ -82,6 +84,8 @@ async def prepare_installation(
         )
     elif has_missed_last_commit(state.public, public, site_name):
         ledger = ledger.close_round(state.public, is_committed=True)
+    elif find_departure_tail(state.public, public, site_name):  # It has applied any commit.
+        ledger = ledger.close_round(state.public, is_committed=False)
     if state.restore and state.restore.replica:  # The site may have reported either spend.
         for source in state.ledger, state.restore.replica.ledger:
             for purpose, charge in source.max_charges.items():
