@@ -272,7 +272,8 @@ class DefaultLearner:
         """Take the vector length of a clipped sum from the vectors of an empty batch."""
         features, column = np.zeros((0, self._settings.feature_count), np.float32), np.zeros(0, int)
         if isinstance(query, LabelQuery):
-            blocks = self.compute_label_vectors(state, query, LabelBatch(features, *[column] * 3))
+            labels = LabelBatch(features, column, column, np.zeros(0), column > 0)
+            blocks = self.compute_label_vectors(state, query, labels)
         elif isinstance(query, SampleQuery | TailQuery):
             blocks = self.compute_pool_vectors(state, query, UnitBatch(features, *[column] * 3))
         else:

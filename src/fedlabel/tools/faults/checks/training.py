@@ -40,11 +40,12 @@ class _ActiveLabel:
     label: int
     version: int
     remaining_charge: int
+    is_drawn: bool
 
 
 def _convert_accounts(accounts: LabelAccounts) -> dict[str, _ActiveLabel]:
     columns = accounts.units, accounts.labels, accounts.versions, accounts.limits - accounts.charges
-    rows = zip(*(column.tolist() for column in columns), strict=True)
+    rows = zip(*(column.tolist() for column in (*columns, accounts.is_drawn)), strict=True)
     return {format_assignment_id(unit): _ActiveLabel(*values) for unit, *values in rows}
 
 
@@ -162,7 +163,8 @@ class TrainingReplay:
         """Return the corrections with less than `min_charge` left, whose vector may be zero."""
         rows = _convert_accounts(accounts)
         for assignment_id, row in rows.items():
-            row.remaining_charge = self._active.get(assignment_id, row).remaining_charge
+            earlier = self._active.get(assignment_id, row)
+            row.remaining_charge, row.is_drawn = earlier.remaining_charge, earlier.is_drawn
         self._active |= rows
         corrected_ids = self._paid_ids.intersection(rows)
         return [key for key in corrected_ids if rows[key].remaining_charge < min_charge]
@@ -191,6 +193,7 @@ class TrainingReplay:
             labels=np.array([row.label for row in rows], np.int64),
             versions=np.array([row.version for row in rows], np.int64),
             remaining_rho=remaining * charge_to_rho(1),
+            is_drawn=np.array([row.is_drawn for row in rows], bool),
         )
         weights = np.array([self._weights.get(key, FULL_WEIGHT) for key in assignment_ids], int)
         limits = np.minimum(remaining, (remaining * query.max_share).astype(np.int64))
