@@ -4,6 +4,7 @@ The site belongs to a federation of three, which has finished a round.
 """
 
 import contextlib
+import re
 import subprocess
 import sys
 import tempfile
@@ -45,22 +46,30 @@ def read_counters(names):
     return counters
 
 
-def print_usage(names, seconds):
+def print_usage(names, directory, seconds):
     start = read_counters(names)
     time.sleep(seconds)
     usage = Counter(
         {key: (value - start[key]) / seconds for key, value in read_counters(names).items()}
     )
+    file_bytes = Counter()
     for process, name in names.items():
-        lines = Path(f"/proc/{process.pid}/smaps_rollup").read_text().splitlines()[1:]
-        kibibytes = {line.split(":")[0]: int(line.split()[1]) for line in lines}
-        usage[name, "MB"] += kibibytes["Pss"] * 1024 / 1e6
-        usage[name, "anonymous MB"] += kibibytes["Pss_Anon"] * 1024 / 1e6
+        rollup = Path(f"/proc/{process.pid}/smaps_rollup").read_text()
+        usage[name, "MB"] += int(re.search(r"Pss_Anon: +(\d+)", rollup)[1]) * 1024 / 1e6
+        maps = process.memory_maps()
+        file_bytes |= {
+            item.path: item.rss - item.anonymous
+            for item in maps
+            if not item.path.startswith(directory)
+        }
     for (_, column), value in list(usage.items()):
         usage["all", column] += value
     for name in dict.fromkeys([*names.values(), "all"]):
-        values = (f"{usage[name, key]:5.0f} {key}" for key in ("wake-ups", "MB", "anonymous MB"))
+        values = (f"{usage[name, key]:5.0f} {key}" for key in ("wake-ups", "MB"))
         print(f"{name:22} {usage[name, 'cores']:.3f} cores", *values, flush=True)
+    print(
+        f"MB is anonymous PSS. Mapped programs add {file_bytes.total() / 1e6:.0f} MB, once a host."
+    )
 
 
 @click.command(help=__doc__)
@@ -86,7 +95,7 @@ def main(seconds):
         cluster.set_clock(ClockSetting(offset_seconds=MIDNIGHT - time.time()))
         schedule.wait_for_delivery(0)
         time.sleep(SETTLING_SECONDS)
-        print_usage(name_processes(cluster, supervisor), seconds)
+        print_usage(name_processes(cluster, supervisor), directory, seconds)
 
 
 if __name__ == "__main__":

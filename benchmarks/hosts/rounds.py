@@ -19,6 +19,7 @@ from fedlabel.operations.cluster.local import LocalCluster
 from fedlabel.services.site.rounds.state import open_site_log
 from fedlabel.storage.node.clock import write_clock_file
 from fedlabel.storage.node.config import Role
+from fedlabel.storage.node.resources import count_usable_cpus
 from fedlabel.storage.store.etcd import open_store
 from fedlabel.tools.benchmark.schedule import RoundSchedule
 from fedlabel.tools.benchmark.verification import SiteVerifier
@@ -108,7 +109,7 @@ def check_picks(directory, host):
     cluster = LocalCluster(directory)
     workers = [cluster.configs[name] for name in cluster.find_nodes(Role.WORKER)]
     sites = {config.site for config in workers if config.host == host}
-    with ThreadPoolExecutor(psutil.cpu_count()) as executor:
+    with ThreadPoolExecutor(count_usable_cpus()) as executor:
         list(executor.map(lambda site: asyncio.run(check_site_picks(cluster, site, host)), sites))
 
 

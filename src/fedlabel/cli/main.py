@@ -44,7 +44,7 @@ COMMANDS = {
     "resume-uploads": ("backup:resume", "Accept uploads again after a restore."),
     "rounds": ("rounds:rounds", "Start, list, abort, pause or resume rounds."),
     "scenario": ("scenario:scenario", "Create a scenario for simulations."),
-    "serve": ("organization:serve", "Run an organization's nodes on this host."),
+    "serve": ("serve:serve", "Run an organization's nodes on this host."),
     "simulate": ("simulate:simulate", "Run a scenario on a simulated clock."),
     "site": ("organization:site", "Set up a site."),
     "status": ("status:show_status", "Show the state of a site or of the alliance."),

@@ -1,6 +1,5 @@
-"""`fedlabel site`, `coordinator`, `serve`, `certificates` and `keys`."""
+"""`fedlabel site`, `coordinator`, `certificates` and `keys`."""
 
-import contextlib
 import itertools
 import re
 from pathlib import Path
@@ -18,10 +17,8 @@ from fedlabel.operations.deployment.membership import compute_fingerprint
 from fedlabel.operations.deployment.organization import Organization
 from fedlabel.operations.deployment.rotation import rotate_keys
 from fedlabel.operations.deployment.setup import create_coordinator, create_site
-from fedlabel.operations.deployment.supervision import supervise_nodes
 from fedlabel.operations.deployment.topology import COORDINATOR_PREFIX, Topology
 from fedlabel.storage.node.files import read_toml
-from fedlabel.storage.node.logs import configure_logging
 from fedlabel.storage.node.tls import read_expiry_time
 
 _hosts_option = click.option(
@@ -183,17 +180,6 @@ def initialize_coordinator(
     topology = Topology(COORDINATOR_PREFIX, None, hosts, ports, server_listen_host=listen)
     path = create_coordinator(Organization(directory), topology)
     _print_created(path, compute_fingerprint(read_toml(path, CoordinatorSettings)))
-
-
-@click.command()
-@organization_option
-@click.option("--host", help="This machine, if the organization has several.")
-@click.option("--without-servers", is_flag=True, help="Run no server, for a restore or a rebuild.")
-def serve(directory: Path, host: str | None, without_servers: bool) -> None:
-    """Run the nodes of this host in the foreground, and restart any that exits."""
-    configure_logging("serve")
-    with contextlib.suppress(KeyboardInterrupt, SystemExit):  # A requested stop is a success.
-        supervise_nodes(Organization(directory), host, without_servers=without_servers)
 
 
 certificates = click.Group("certificates")

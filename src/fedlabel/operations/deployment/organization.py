@@ -40,8 +40,10 @@ from fedlabel.storage.node.config import (
     read_node_config,
     write_node_config,
 )
-from fedlabel.storage.node.files import PRIVATE_MODE, write_file
+from fedlabel.storage.node.files import PRIVATE_MODE, FileVersion, get_file_version, write_file
 from fedlabel.storage.node.masking_keys import read_masking_keys, write_masking_keys
+
+_CONFIG_PATTERN = "nodes/*/node.toml"
 
 
 class Organization:
@@ -67,8 +69,11 @@ class Organization:
         finally:
             os.close(descriptor)
 
+    def get_config_versions(self) -> dict[Path, FileVersion]:
+        return {path: get_file_version(path) for path in self.directory.glob(_CONFIG_PATTERN)}
+
     def read_configs(self) -> list[NodeConfig]:
-        paths = sorted(self.directory.glob("nodes/*/node.toml"))
+        paths = sorted(self.directory.glob(_CONFIG_PATTERN))
         if not paths:
             raise InvalidInputError(
                 f"{self.directory} has no nodes; create them with `fedlabel site init` or "

@@ -40,6 +40,7 @@ def supervise_nodes(
     skipped_roles = (Role.SITE_SERVER, Role.COORDINATOR) if without_servers else ()
     launcher = NodeLauncher(use_log_files=False)
     backoffs = defaultdict[str, RestartBackoff](RestartBackoff)
+    config_versions = None
     try:
         while True:
             due = [node for node in configs if not backoffs[node.name].get_remaining_seconds()]
@@ -49,7 +50,9 @@ def supervise_nodes(
                 backoffs[name].record_start()
             time.sleep(_RESTART_INTERVAL_SECONDS)
             try:
-                current_configs = _read_host_configs(organization, host)
+                if (versions := organization.get_config_versions()) == config_versions:
+                    continue
+                current_configs, config_versions = _read_host_configs(organization, host), versions
             except (InvalidInputError, OSError) as error:
                 logger.error("keeping the previous list of nodes: %s", error)
                 continue
