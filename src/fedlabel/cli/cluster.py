@@ -27,6 +27,7 @@ from fedlabel.operations.cluster.spec import (
 )
 from fedlabel.operations.deployment.topology import MAX_WORKER_COUNT
 from fedlabel.storage.node.config import Role
+from fedlabel.storage.node.ownership import switch_to_owner
 
 _MANUAL_TIMING = TimingSettings(manual_rounds=True, pool_reply_seconds=0, step_reply_seconds=0)
 _directory_option = click.option(
@@ -97,6 +98,7 @@ def start_cluster(
     """Create and start a cluster, or restart the nodes that are not running."""
     description_file = get_description_file(directory)
     if description_file.exists():
+        switch_to_owner(description_file)
         local_cluster = LocalCluster(directory)
         _reject_changed_options(local_cluster, overrides["extractor"])
     elif classes is None or feature_count is None:
@@ -135,6 +137,7 @@ def start_cluster(
 def stop_cluster(directory: Path) -> None:
     """Stop the cluster's processes and keep its data."""
     local_cluster = LocalCluster(directory)
+    switch_to_owner(get_description_file(directory))
     names = [name for name in local_cluster.configs if local_cluster.get_pid(name) is not None]
     local_cluster.stop()
     print_result({"stopped_nodes": names}, f"Stopped {len(names)} nodes.")

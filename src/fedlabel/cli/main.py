@@ -10,6 +10,7 @@ import click
 from fedlabel.cli.local_paths import require_local_paths
 from fedlabel.cli.output import add_json_option
 from fedlabel.errors import FedlabelError
+from fedlabel.storage.node.resources import count_usable_cpus
 
 # Command name -> ("module under fedlabel.cli:attribute", summary).
 COMMANDS = {
@@ -84,6 +85,8 @@ def root_command() -> None:
 def main() -> None:
     # Many nodes share a machine, and a BLAS thread pool in each would oversubscribe it.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    # Arrow sizes its thread pool by this, and otherwise ignores a cgroup's CPU quota.
+    os.environ.setdefault("OMP_NUM_THREADS", str(count_usable_cpus()))
     # Exit by exception, so that a terminated command stops the processes that it started.
     signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))
     try:

@@ -12,10 +12,9 @@ import socket
 from collections.abc import Iterator
 from pathlib import Path
 
-import platformdirs
-
 from fedlabel.errors import UnavailableError
 from fedlabel.operations.deployment.topology import LOOPBACK_HOST
+from fedlabel.storage.node.cache import prepare_cache_directory
 
 FIRST_PORT = 10_240
 _MIN_PORT_LIMIT = 12_288
@@ -35,7 +34,7 @@ _BLOCK_COUNT = (PORT_LIMIT - FIRST_PORT) // _BLOCK_SIZE
 
 
 def _advance_cursor() -> int:
-    path = platformdirs.user_cache_path("fedlabel", ensure_exists=True) / "port-cursor"
+    path = prepare_cache_directory() / "port-cursor"
     path.touch()
     with path.open("r+b") as file:
         fcntl.flock(file, fcntl.LOCK_EX)

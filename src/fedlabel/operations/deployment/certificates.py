@@ -27,7 +27,7 @@ def parse_host(host: str) -> x509.IPAddress | x509.DNSName:
     """Return the certificate entry for a host that other machines can connect to."""
     try:
         address = ipaddress.ip_address(host)
-        if not address.is_unspecified:
+        if not address.is_unspecified and "%" not in host:  # A zone is local to one machine.
             return x509.IPAddress(address)
     except ValueError:
         if re.fullmatch(r"[A-Za-z0-9][A-Za-z0-9.-]{0,252}", host):

@@ -16,6 +16,7 @@ from fedlabel.operations.cluster.spec import (
 from fedlabel.services.web.problems import UnauthorizedError
 from fedlabel.storage.node.config import generate_token
 from fedlabel.storage.node.files import read_json, write_private_json
+from fedlabel.storage.node.ownership import act_as_owner
 
 CLIENT_FILE_NAME = "client.json"
 RETRY_SECONDS = 10
@@ -92,4 +93,5 @@ class StoredCredentials:
         for key in self._json_keys:
             fields = fields[key]
         fields.update(operator_token=token, pending_operator_token=pending_token)
-        write_private_json(self.path, document)
+        with act_as_owner(self.path):
+            write_private_json(self.path, document)

@@ -118,5 +118,7 @@ def install_federation(
                 item for item in configs if item.role in (Role.SITE_SERVER, Role.COORDINATOR)
             )
             asyncio.run(_reorder_classes(config, previous, federation))
-    write_file(installed_file, path.read_bytes())
+    content = path.read_bytes()
+    with organization.act_as_owner():
+        write_file(installed_file, content)
     return changes

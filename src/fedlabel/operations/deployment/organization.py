@@ -4,6 +4,8 @@ ca.pem             the organization's certificate authority (public)
 federation.toml    the federation file that the organization has accepted (public)
 client.json        the first operator token, for commands; no node reads it
 workers.toml       a site's workers, once they have changed
+service.env        the environment of the systemd unit, which may hold passwords
+cache/             compiled kernels and etcd, if the account has no writable home
 private/           the authority's key; no node reads it
 nodes/NAME/        node.toml, identity.pem, data/ and, for a site server, masking.key
 """
@@ -27,6 +29,7 @@ from fedlabel.operations.deployment.topology import (
     Topology,
     get_listen_address,
 )
+from fedlabel.storage.node import ownership
 from fedlabel.storage.node.config import (
     Address,
     InitialToken,
@@ -55,6 +58,18 @@ class Organization:
     def get_public_file(self, site: str | None) -> Path:
         return self.directory / ("coordinator.toml" if site is None else f"{site}.member.toml")
 
+    def _find_service_directory(self) -> Path:
+        """Return a directory that belongs to the account that runs the nodes."""
+        self.read_configs()
+        return next(self.directory.glob("nodes/*/data"), self.directory / "nodes")
+
+    def act_as_owner(self) -> contextlib.AbstractContextManager[None]:
+        """Inside the block, a command that runs as root writes files that the nodes can read."""
+        return ownership.act_as_owner(self._find_service_directory())
+
+    def switch_to_owner(self) -> None:
+        ownership.switch_to_owner(self._find_service_directory())
+
     @contextlib.contextmanager
     def lock_directory(self) -> Iterator[None]:
         """Exclude other commands that change the files of this existing organization."""
@@ -62,7 +77,8 @@ class Organization:
         descriptor = os.open(self.directory, os.O_RDONLY)
         try:
             fcntl.flock(descriptor, fcntl.LOCK_EX)
-            yield
+            with self.act_as_owner():
+                yield
         finally:
             os.close(descriptor)
 

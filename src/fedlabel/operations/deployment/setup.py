@@ -13,7 +13,7 @@ from fedlabel.operations.deployment.organization import (
     describe_coordinator,
     get_server_urls,
 )
-from fedlabel.operations.deployment.systemd import write_units
+from fedlabel.operations.deployment.systemd import write_environment_file, write_units
 from fedlabel.operations.deployment.topology import Topology
 from fedlabel.storage.node.config import NodeConfig, generate_token
 from fedlabel.storage.node.files import write_private_json, write_toml
@@ -22,7 +22,8 @@ from fedlabel.storage.node.files import write_private_json, write_toml
 def write_client_file(organization: Organization, operator_token: str) -> Path:
     urls = get_server_urls(organization.read_configs())
     path = organization.directory / CLIENT_FILE_NAME
-    write_private_json(path, Service(urls, operator_token, ca_file=organization.ca_file.name))
+    with organization.act_as_owner():
+        write_private_json(path, Service(urls, operator_token, ca_file=organization.ca_file.name))
     return path
 
 
@@ -37,6 +38,7 @@ def _create_organization(
     organization.create_authority(topology.node_prefix)
     organization.create_nodes(configs)
     write_client_file(organization, token)
+    write_environment_file(organization)
     write_units(organization)
     return configs
 

@@ -9,6 +9,7 @@ from fedlabel.errors import InvalidInputError
 from fedlabel.operations.deployment.organization import Organization
 from fedlabel.operations.deployment.processes import NodeLauncher, stop_nodes
 from fedlabel.storage.node.backoff import RestartBackoff
+from fedlabel.storage.node.cache import prepare_cache_directory
 from fedlabel.storage.node.config import NodeConfig, Role
 from fedlabel.storage.node.federation_file import read_federation
 
@@ -32,6 +33,8 @@ def supervise_nodes(
 ) -> NoReturn:
     """Start the nodes of `host`, restart those that exit, and follow additions and removals."""
     configs = _read_host_configs(organization, host)
+    organization.switch_to_owner()
+    prepare_cache_directory(organization.directory / "cache")
     if not organization.federation_file.exists():
         raise InvalidInputError(
             f"{organization.federation_file} is missing; run `fedlabel federation install` first"

@@ -1,12 +1,14 @@
 """systemd units that run `fedlabel serve`: one for each host of an organization."""
 
 import os
+import re
 import shutil
 import sys
 from pathlib import Path
 
 from fedlabel.operations.deployment.organization import Organization
-from fedlabel.storage.node.files import write_file
+from fedlabel.storage.node.files import PRIVATE_MODE, write_file
+from fedlabel.storage.node.proxies import PROXY_VARIABLES
 from fedlabel.storage.store_server.install import ETCD_VARIABLE, TOOLS_VARIABLE
 
 _UNIT_TEMPLATE = """\
@@ -17,6 +19,7 @@ After=network-online.target
 
 [Service]
 User={user_id}
+EnvironmentFile=-{environment_file}
 {environment}ExecStart={command}
 Restart=always
 RestartSec=2
@@ -31,6 +34,7 @@ WantedBy=multi-user.target
 _ESCAPES = str.maketrans({"\\": "\\\\", '"': '\\"', "\n": "\\n", "%": "%%"})
 _CLIENT_VARIABLES = {"FEDLABEL_TOKEN", "FEDLABEL_URL", "FEDLABEL_CA_FILE", "FEDLABEL_DIRECTORY"}
 """No node reads these, and a unit is readable by every user."""
+_ENVIRONMENT_FILE_NAME = "service.env"
 
 
 def _quote_word(word: str) -> str:
@@ -58,12 +62,27 @@ def _format_environment(directory: Path) -> str:
     return "".join(f"{line}\n" for line in lines_by_variable.values())
 
 
+def _format_path_pattern(path: Path) -> str:
+    """EnvironmentFile= takes a glob pattern, which cannot be quoted."""
+    return re.sub(r"[\n\\*\[{]", "?", str(path)).replace("%", "%%")
+
+
+def write_environment_file(organization: Organization) -> None:
+    """Save this process's proxy settings, which may hold a password, for the units."""
+    settings = {name: os.environ[name] for name in PROXY_VARIABLES if name in os.environ}
+    # In double quotes, systemd and a shell both unescape these characters.
+    escaped = {name: re.sub(r'(["\\`$])', r"\\\1", value) for name, value in settings.items()}
+    content = "".join(f'{name}="{value}"\n' for name, value in escaped.items())
+    write_file(organization.directory / _ENVIRONMENT_FILE_NAME, content.encode(), PRIVATE_MODE)
+
+
 def _write_unit(directory: Path, name: str, options: list[str]) -> None:
     arguments = [sys.executable, "-m", "fedlabel", "serve", "--directory", str(directory), *options]
     unit = _UNIT_TEMPLATE.format(
         name=name,
-        user_id=os.getuid(),
+        user_id=os.geteuid(),
         environment=_format_environment(directory),
+        environment_file=_format_path_pattern(directory / _ENVIRONMENT_FILE_NAME),
         command=" ".join(map(_quote_word, arguments)).replace("$", "$$"),
     )
     write_file(directory / f"fedlabel-{name}.service", unit.encode())

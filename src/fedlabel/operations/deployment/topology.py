@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from fedlabel.errors import InvalidInputError
 from fedlabel.operations.deployment.certificates import parse_host
-from fedlabel.storage.node.config import Address, Peer, StoreMember
+from fedlabel.storage.node.config import ALL_INTERFACES, Address, Peer, StoreMember
 
 LOOPBACK_HOST = "127.0.0.1"
 COORDINATOR_PREFIX = "alliance"
@@ -28,7 +28,7 @@ def get_listen_address(address: Address, listen_host: str | None = None) -> Addr
         default_host = LOOPBACK_HOST
     else:
         is_name = isinstance(parse_host(address.host), x509.DNSName)
-        default_host = "0.0.0.0" if is_name else address.host
+        default_host = ALL_INTERFACES if is_name else address.host
     return replace(address, host=listen_host or default_host)
 
 

@@ -1,6 +1,8 @@
 """The HTTPS application of a site server or coordinator: API, pages and security headers."""
 
 import functools
+import ipaddress
+import re
 import time
 from collections.abc import Sequence
 from pathlib import Path
@@ -18,7 +20,7 @@ from fedlabel.services.web.metrics import REQUEST_SECONDS
 from fedlabel.services.web.openapi import create_openapi_document
 from fedlabel.services.web.pauses import PauseDetector
 from fedlabel.services.web.problems import JSON_TYPE, REQUEST_ID_HEADER, REVISION_HEADER
-from fedlabel.storage.node.config import NodeConfig
+from fedlabel.storage.node.config import Address, NodeConfig
 from fedlabel.storage.node.http_server import serve_https
 
 _SHARED_PAGE_DIRECTORY = Path(__file__).parent / "pages"
@@ -30,7 +32,15 @@ _CONTENT_TYPES = {
 }
 _READ_BUFFER_BYTES = 1 << 18
 """The event loop decrypts up to about three times this much of an upload without a break."""
+_MAX_HEADER_BYTES = 1 << 16
+"""A gateway's cookies and identity assertions exceed aiohttp's default of 8,190 bytes."""
 _SHUTDOWN_SECONDS = 0.5
+_SETTINGS_TEMPLATE = b"""\
+// With the path prefix of a reverse proxy, and without a trailing slash.
+export const BASE_URL = new URL(".", import.meta.url).href.slice(0, -1);
+export const REPLICA_ORIGINS = %b;
+export const PAGE_PATHS = %b;
+"""
 _PREFLIGHT_HEADERS = {
     "Access-Control-Allow-Methods": "GET, POST, PUT",
     "Access-Control-Allow-Headers": (
@@ -40,12 +50,20 @@ _PREFLIGHT_HEADERS = {
 }
 
 
+def _format_origin(address: Address) -> str:
+    """Return the form that a browser sends in the Origin header."""
+    host = ipaddress.IPv6Address(address.host).compressed if ":" in address.host else address.host
+    return Address(host.lower(), address.port).url.removesuffix(":443")
+
+
 def _create_middleware(origins: Sequence[str]) -> Middleware:
     """Add error documents, metrics and headers. Only the replicas' own pages may use CORS."""
+    # The grammar of a policy's sources has no IPv6 addresses, so only their port is checked.
+    sources = [re.sub(r"\[.*\]", "*", origin) for origin in origins]
     security_headers = {
         "Content-Security-Policy": (
             "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self' blob:; "
-            f"connect-src 'self' {' '.join(origins)}; "
+            f"connect-src 'self' {' '.join(sources)}; "
             "base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
         ),
         "X-Content-Type-Options": "nosniff",
@@ -94,7 +112,7 @@ def _add_pages(application: web.Application, page_directory: Path, origins: Sequ
     }
     for path, file in files.items():
         _add_constant(application, path, file.read_bytes(), _CONTENT_TYPES[file.suffix])
-    settings = b"export const REPLICA_ORIGINS = %b;\nexport const PAGE_PATHS = %b;\n" % (
+    settings = _SETTINGS_TEMPLATE % (
         msgspec.json.encode(origins),
         msgspec.json.encode([*files, "/settings.js"]),
     )
@@ -105,7 +123,7 @@ def create_application(
     config: NodeConfig, title: str, page_directory: Path, common_api: CommonApi, *apis: object
 ) -> web.Application:
     """Route the endpoints of the APIs, and the files of `page_directory`."""
-    origins = [server.address.url.lower().removesuffix(":443") for server in config.servers]
+    origins = [_format_origin(server.address) for server in config.servers]
     application = web.Application(
         middlewares=[_create_middleware(origins)], handler_args={"auto_decompress": False}
     )
@@ -125,5 +143,8 @@ def create_application(
 
 
 serve_application = functools.partial(
-    serve_https, shutdown_timeout=_SHUTDOWN_SECONDS, read_bufsize=_READ_BUFFER_BYTES
+    serve_https,
+    shutdown_timeout=_SHUTDOWN_SECONDS,
+    read_bufsize=_READ_BUFFER_BYTES,
+    max_field_size=_MAX_HEADER_BYTES,
 )

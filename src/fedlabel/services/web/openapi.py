@@ -93,6 +93,7 @@ def create_openapi_document(title: str, endpoints: Sequence[Endpoint]) -> JsonOb
     return {
         "openapi": "3.1.0",
         "info": {"title": title, "version": version("fedlabel")},
+        "servers": [{"url": "."}],  # Relative to the document, so it has a proxy's path prefix.
         "paths": paths,
         "components": {"schemas": schemas, "securitySchemes": security_schemes},
     }

@@ -59,8 +59,8 @@ _ERROR_CLASSES: dict[int, type[FedlabelError]] = {
 _STATUS_CODES: dict[type, int] = {value: key for key, value in _ERROR_CLASSES.items()}
 _STATUS_CODES[StaleRevisionError] = 412
 _GATEWAY_STATUS_CODES = (502, 504)
-_SIGN_IN_STATUS_CODES = (302, 303, 307, 401, 403, 407)
-"""Without a problem document, they come from a gateway and say nothing about the token."""
+_PARSER_STATUS_CODES = (400, 413)
+"""No retry helps. Any other status without a problem document says nothing about the request."""
 
 logger = logging.getLogger(__name__)
 
@@ -108,10 +108,10 @@ def parse_error(status_code: int, body: bytes) -> FedlabelError:
     try:
         problem = msgspec.json.decode(body, type=Problem)
     except msgspec.DecodeError:
-        detail = f"unexpected HTTP status {status_code}"
-        if status_code in _SIGN_IN_STATUS_CODES:
-            return UnavailableError(f"{detail}, as from a proxy or a gateway")
-        return create_error(status_code, detail)
+        detail = f"unexpected HTTP status {status_code}, as from a proxy or a gateway"
+        if status_code in _PARSER_STATUS_CODES:
+            return create_error(status_code, detail)
+        return UnavailableError(detail)
     if problem.turn_seconds is not None:
         return EarlyClaimError(problem.turn_seconds, problem.is_blank)
     return create_error(status_code, problem.detail)

@@ -12,6 +12,8 @@ from fedlabel.errors import InvalidInputError
 from fedlabel.storage.node.files import read_toml, write_toml
 
 TokenRole = Literal["operator", "expert", "observer", "camera"]
+ALL_INTERFACES = "::"
+"""As a listen address, it stands for both IPv4 and IPv6, as far as the host has them."""
 
 
 class Role(StrEnum):

@@ -7,7 +7,7 @@ from typing import Any
 
 from aiohttp import web
 
-from fedlabel.storage.node.config import Address
+from fedlabel.storage.node.config import ALL_INTERFACES, Address
 
 
 @contextlib.asynccontextmanager
@@ -18,7 +18,8 @@ async def serve_https(
     runner = web.AppRunner(application, access_log=None, **options)
     await runner.setup()
     try:
-        site = web.TCPSite(runner, address.host, address.port, ssl_context=context, backlog=1024)
+        host = None if address.host == ALL_INTERFACES else address.host
+        site = web.TCPSite(runner, host, address.port, ssl_context=context, backlog=1024)
         await site.start()
         yield
     finally:

@@ -1,6 +1,7 @@
 """Compiles kernels when their module is imported, so that forked workers share the code."""
 
 import functools
+import os
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any, TypeVar, cast
@@ -8,9 +9,14 @@ from typing import Any, TypeVar, cast
 import numba
 import xxhash
 
+from fedlabel.storage.node.cache import prepare_cache_directory
+
 Function = TypeVar("Function", bound=Callable[..., Any])
 
 _INLINED_MODULES = "compiler", "hashing", "quantization", "simd"
+
+if not (os.environ.get("NUMBA_CACHE_DIR") or os.access(Path(__file__).parent, os.W_OK)):
+    prepare_cache_directory()  # Numba raises an error unless it can write its cache somewhere.
 
 
 def declare_input(dtype: Any, dimension_count: int = 1) -> Any:

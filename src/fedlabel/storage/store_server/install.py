@@ -10,9 +10,8 @@ import sys
 import tempfile
 from pathlib import Path
 
-import platformdirs
-
 from fedlabel.errors import FedlabelError, InvalidInputError
+from fedlabel.storage.node.cache import prepare_cache_directory
 from fedlabel.storage.store_server.versions import SUPPORTED_VERSIONS, read_etcd_version
 
 ETCD_VARIABLE = "FEDLABEL_ETCD"
@@ -39,7 +38,7 @@ def find_etcd() -> Path:
         with contextlib.suppress(InvalidInputError):
             read_etcd_version([executable])
             return Path(executable).absolute()
-    tools_directory = os.environ.get(TOOLS_VARIABLE) or platformdirs.user_cache_dir("fedlabel")
+    tools_directory = os.environ.get(TOOLS_VARIABLE) or prepare_cache_directory()
     path = Path(tools_directory, f"etcd-{_VERSION}").absolute()
     try:
         if not _is_installed(path):
@@ -83,9 +82,20 @@ def _is_installed(path: Path) -> bool:
 
 def _unpack_package(directory: Path, source: str) -> Path:
     """Keep the package lists in `directory`, so that no system file changes."""
+    # The source is an http:// URL, for which apt reads only the lowercase variables.
+    aliases = {"http_proxy": ("https_proxy", "HTTPS_PROXY"), "no_proxy": ("NO_PROXY",)}
+    environment = {
+        name: os.environ[alias]
+        for name in aliases
+        for alias in aliases[name]
+        if alias in os.environ
+    }
+    environment |= os.environ
 
     def run_program(*command: str | Path) -> None:
-        result = subprocess.run(command, capture_output=True, text=True, cwd=directory)
+        result = subprocess.run(
+            command, capture_output=True, text=True, cwd=directory, env=environment
+        )
         if result.returncode:
             raise FedlabelError(result.stderr.strip().rpartition("\n")[2])
 

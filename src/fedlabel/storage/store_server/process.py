@@ -11,7 +11,7 @@ import sys
 from collections.abc import AsyncIterator, Mapping
 from pathlib import Path
 
-from fedlabel.storage.node.config import Address, NodeConfig, StoreMember
+from fedlabel.storage.node.config import ALL_INTERFACES, Address, NodeConfig, StoreMember
 from fedlabel.storage.node.resources import count_usable_cpus
 from fedlabel.storage.store.interface import MAX_TRANSACTION_OPERATIONS
 from fedlabel.storage.store_server.install import find_etcd
@@ -45,8 +45,9 @@ def get_own_member(config: NodeConfig) -> StoreMember:
 
 
 def _resolve_url(address: Address) -> str:
-    """etcd listens only on IP addresses, not on host names."""
-    results = socket.getaddrinfo(address.host, address.port, type=socket.SOCK_STREAM)
+    """etcd listens only on IP addresses. For 0.0.0.0, Go binds every family that the host has."""
+    host = "0.0.0.0" if address.host == ALL_INTERFACES else address.host
+    results = socket.getaddrinfo(host, address.port, type=socket.SOCK_STREAM)
     return Address(str(min(results)[4][0]), address.port).url
 
 
@@ -117,8 +118,12 @@ async def start_etcd(
         if os.getppid() != parent_pid:
             os._exit(1)
 
-    # etcd refuses to start if an ETCD_* variable duplicates a flag.
-    environment = {key: value for key, value in os.environ.items() if not key.startswith("ETCD_")}
+    # etcd refuses to start if an ETCD_* variable duplicates a flag. It would obey HTTPS_PROXY.
+    environment = {
+        key: value
+        for key, value in os.environ.items()
+        if not key.startswith("ETCD_") and not key.lower().endswith("_proxy")
+    }
     process = subprocess.Popen(
         command + _format_flags(extra_flags),  # The last value of a flag applies.
         stdin=subprocess.DEVNULL,

@@ -43,7 +43,7 @@ const formatPercent = (fraction) => `${Math.floor(100 * fraction)}%`;
 
 function renderReviewNotices({ review_count: count }) {
   const text = `Answers of “other defect” that wait for an operator's review: ${formatCount(count)}. `;
-  const link = createElement("a", { href: "/review", hidden: !isOperator }, "Review them");
+  const link = createElement("a", { href: "review", hidden: !isOperator }, "Review them");
   return count ? [createNotice("warning", text, link)] : [];
 }
 

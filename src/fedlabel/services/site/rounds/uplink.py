@@ -31,7 +31,7 @@ from fedlabel.core.messages import (
     SyncRequest,
     Versions,
 )
-from fedlabel.errors import FormatError, UnavailableError
+from fedlabel.errors import FormatError, InvalidInputError, UnavailableError
 from fedlabel.services.protocol.timings import ReplyTiming, describe_request, log_timing
 from fedlabel.services.web.concurrency import run_periodically
 from fedlabel.services.web.link_messages import (
@@ -43,6 +43,7 @@ from fedlabel.services.web.link_messages import (
     MessageSocket,
 )
 from fedlabel.storage.node.config import NodeConfig
+from fedlabel.storage.node.proxies import find_proxy
 from fedlabel.storage.node.timeline import start_timeline, take_activity_seconds
 from fedlabel.storage.node.tls import create_uplink_client_context
 
@@ -163,7 +164,7 @@ class Uplink:
                     renewal = self._renewals[url] = asyncio.Event()
                     tasks.create_task(self._serve_socket(url, socket, renewal))
                     await renewal.wait()
-        except* (aiohttp.ClientError, OSError, FormatError) as errors:
+        except* (aiohttp.ClientError, OSError, FormatError, InvalidInputError) as errors:
             error = errors.exceptions[0]
         finally:
             self._receive_times.pop(url, None)
@@ -171,11 +172,15 @@ class Uplink:
         raise UnavailableError(str(error) or type(error).__name__) from error
 
     async def _open_socket(self, session: aiohttp.ClientSession, url: str) -> MessageSocket:
+        """A proxy tunnels the connection with CONNECT, so mutual TLS stays end to end."""
+        proxy = find_proxy(url)
         async with asyncio.timeout(DISCONNECT_SECONDS):
             socket = await session.ws_connect(
                 url.rstrip("/") + LINK_PATH,
                 params={"server": self._config.name},
                 protocols=[CHUNK_PROTOCOL],
+                proxy=proxy.url if proxy else None,
+                proxy_headers=proxy.headers if proxy else None,
                 max_msg_size=MAX_MESSAGE_BYTES,
                 timeout=aiohttp.ClientWSTimeout(ws_close=_RECONNECT_SECONDS),
             )

@@ -1,6 +1,6 @@
 // API requests that fail over between replicas, so a page outlives the server that sent it.
 
-import { REPLICA_ORIGINS } from "./settings.js";
+import { BASE_URL, REPLICA_ORIGINS } from "./settings.js";
 
 const TIMEOUT_MS = 1500;
 const MAX_TIMEOUT_MS = 12000;
@@ -23,17 +23,27 @@ export class EarlyClaimError extends ApiError {
   }
 }
 
+/** Several sites can share the origin of one reverse proxy, and with it `sessionStorage`. */
+const KEY_PREFIX = new URL(BASE_URL).pathname.slice(1).replace(/.+/, "$&/");
+
 /** JSON values that survive a reload and end with the browser tab. */
 export const storage = {
-  get: (key) => JSON.parse(sessionStorage.getItem(key)),
-  set: (key, value) => sessionStorage.setItem(key, JSON.stringify(value)),
+  get: (key) => JSON.parse(sessionStorage.getItem(KEY_PREFIX + key)),
+  set: (key, value) => sessionStorage.setItem(KEY_PREFIX + key, JSON.stringify(value)),
+  clear() {
+    const keys = Object.keys(sessionStorage).filter((key) => key.startsWith(KEY_PREFIX));
+    keys.forEach((key) => sessionStorage.removeItem(key));
+  },
 };
 
-let preferredOrigin = location.origin;
+/** A page that came through a reverse proxy stays on it, and the proxy fails over. */
+const REPLICA_URLS = REPLICA_ORIGINS.includes(BASE_URL) ? REPLICA_ORIGINS : [];
+
+let preferredUrl = BASE_URL;
 /** A write names the last revision that the page has seen, so that it cannot apply late. */
 let revision = "0";
 
-const listOrigins = () => [...new Set([preferredOrigin, location.origin, ...REPLICA_ORIGINS])];
+const listBaseUrls = () => [...new Set([preferredUrl, BASE_URL, ...REPLICA_URLS])];
 
 export const sleep = (durationMs) => new Promise((resolve) => setTimeout(resolve, durationMs));
 
@@ -49,6 +59,7 @@ async function sendRequest(url, options) {
   restartTimer();
   const response = await fetch(url, {
     method,
+    redirect: "error", // Only a gateway redirects, and its target must not get the answer.
     headers: {
       Authorization: `Bearer ${storage.get("token")}`,
       ...(body && { "Content-Type": "application/json" }),
@@ -58,19 +69,22 @@ async function sendRequest(url, options) {
     signal: AbortSignal.any([controller.signal, signal].filter(Boolean)),
   });
   revision = response.headers.get(REVISION_HEADER) ?? revision;
-  if (response.status === 412) {
+  if (response.status === 412 && response.headers.has(REVISION_HEADER)) {
     await response.text(); // An unread body would close the connection.
     return sendRequest(url, options);
   }
   if (response.status === 204) return null;
+  const contentType = response.headers.get("Content-Type") ?? "";
   if (!response.ok) {
+    // A gateway's own error says nothing about the token or the request.
+    if (!contentType.startsWith("application/problem+json")) throw new Error(response.statusText);
     const problem = await response.json();
     if (problem.turn_seconds != null) throw new EarlyClaimError(problem);
     const isTemporary = response.status >= 500 || response.status === 429;
     if (isTemporary && !reportsOutage) throw new Error(response.statusText);
     throw new ApiError(response.status, problem.detail);
   }
-  if (response.headers.get("Content-Type").startsWith("application/json")) return response.json();
+  if (contentType.startsWith("application/json")) return response.json();
   const transform = (chunk, stream) => {
     restartTimer();
     stream.enqueue(chunk);
@@ -91,10 +105,10 @@ function reportConnection(isConnected) {
 export async function callApi(method, path, { timeoutMs = TIMEOUT_MS, retryPath, ...options } = {}) {
   if (method !== "GET") options.requestId ??= crypto.randomUUID();
   for (;;) {
-    for (const origin of listOrigins()) {
+    for (const baseUrl of listBaseUrls()) {
       try {
-        const result = await sendRequest(origin + path, { method, timeoutMs, ...options });
-        preferredOrigin = origin;
+        const result = await sendRequest(baseUrl + path, { method, timeoutMs, ...options });
+        preferredUrl = baseUrl;
         reportConnection(true);
         return result;
       } catch (error) {
@@ -115,4 +129,4 @@ export async function callApi(method, path, { timeoutMs = TIMEOUT_MS, retryPath,
 
 /** Return the first successful response of any replica, without retries. */
 export const callAnyReplica = (path, timeoutMs) =>
-  Promise.any(listOrigins().map((origin) => sendRequest(origin + path, { timeoutMs })));
+  Promise.any(listBaseUrls().map((baseUrl) => sendRequest(baseUrl + path, { timeoutMs })));

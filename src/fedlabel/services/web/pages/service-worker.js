@@ -1,30 +1,34 @@
 // Serves the pages' own files from a cache while their server is down, so that a reload works.
 // API responses are never cached.
 
-import { PAGE_PATHS } from "./settings.js";
+import { BASE_URL, PAGE_PATHS } from "./settings.js";
 
 const CACHE_NAME = "pages";
 const NETWORK_TIMEOUT_MS = 1000;
+const PAGE_URLS = PAGE_PATHS.map((path) => BASE_URL + path);
 
-async function fetchPageFile(path) {
+/** A gateway's redirect or refusal reaches the browser, so that the user can sign in there. */
+async function fetchPageFile(request, url) {
   const cache = await caches.open(CACHE_NAME);
   try {
-    await cache.add(new Request(path, { signal: AbortSignal.timeout(NETWORK_TIMEOUT_MS) }));
+    const response = await fetch(request, { signal: AbortSignal.timeout(NETWORK_TIMEOUT_MS) });
+    if (response.ok && !response.redirected) await cache.put(url, response.clone());
+    if (response.status < 500) return response;
   } catch {
     // The server is unreachable, so the cache keeps the previous response.
   }
-  return (await cache.match(path)) ?? fetch(path);
+  return (await cache.match(url, { ignoreVary: true })) ?? fetch(request);
 }
 
 addEventListener("install", (event) => {
   skipWaiting();
-  event.addRoutes?.({ condition: { urlPattern: "/v1/*" }, source: "network" });
-  event.waitUntil(caches.open(CACHE_NAME).then((cache) => cache.addAll(PAGE_PATHS)));
+  event.addRoutes?.({ condition: { urlPattern: "v1/*" }, source: "network" });
+  event.waitUntil(caches.open(CACHE_NAME).then((cache) => cache.addAll(PAGE_URLS)));
 });
 
 addEventListener("fetch", (event) => {
   const { origin, pathname } = new URL(event.request.url);
-  if (origin === location.origin && PAGE_PATHS.includes(pathname)) {
-    event.respondWith(fetchPageFile(pathname));
+  if (event.request.method === "GET" && PAGE_URLS.includes(origin + pathname)) {
+    event.respondWith(fetchPageFile(event.request, origin + pathname));
   }
 });

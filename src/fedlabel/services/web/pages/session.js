@@ -7,7 +7,7 @@ import { watchRequest } from "./outage.js";
 const REVOCATION_MESSAGE = "Your token was revoked. Ask your operator for a new one.";
 const TOKEN_PATTERN = /^[\w.~+/=-]+$/;
 
-const ticker = new Worker("/ticker.js");
+const ticker = new Worker("ticker.js");
 
 /** Resolve at the next polling time, also in a background tab. */
 export const waitForTick = () =>
@@ -45,7 +45,7 @@ async function fetchSession(roles) {
 function clearForeignData(session) {
   if (storage.get("session")?.name === session.name) return;
   const token = storage.get("token");
-  sessionStorage.clear();
+  storage.clear();
   storage.set("token", token);
 }
 
@@ -80,7 +80,7 @@ function endSession(reason = null) {
   document.querySelector("main").hidden = true;
   // Running requests can write to the storage until the page is unloaded.
   addEventListener("pagehide", () => {
-    sessionStorage.clear();
+    storage.clear();
     storage.set("signOutReason", reason);
   });
   window.onbeforeunload = null;
@@ -113,7 +113,7 @@ async function pollSession() {
  */
 export async function startSession(roles, tokenName, confirmSignOut = () => true) {
   // Browsers refuse a service worker if the certificate is untrusted. Only reloads depend on it.
-  navigator.serviceWorker?.register("/service-worker.js", { type: "module" }).catch(() => {});
+  navigator.serviceWorker?.register("service-worker.js", { type: "module" }).catch(() => {});
   const header = document.querySelector("header");
   const offlineBadge = createBadge("bad", "No connection, retrying");
   offlineBadge.hidden = true;
