@@ -10,7 +10,6 @@ import click
 from fedlabel.cli.local_paths import require_local_paths
 from fedlabel.cli.output import add_json_option
 from fedlabel.errors import FedlabelError
-from fedlabel.storage.node.resources import count_usable_cpus
 
 # Command name -> ("module under fedlabel.cli:attribute", summary).
 COMMANDS = {
@@ -18,7 +17,7 @@ COMMANDS = {
     "audit": ("audit:audit", "Recompute a site's privacy spend, or run a privacy audit."),
     "backup": ("backup:backup", "Copy a running site's store and frames to a directory."),
     "benchmark": ("benchmark:benchmark", "Time rounds on a local cluster."),
-    "certificates": ("organization:certificates", "Renew an organization's certificates."),
+    "certificates": ("organization:certificates", "Renew certificates, or install your own."),
     "camera": ("accounts:camera", "Add, remove or list accounts that only send frames."),
     "cluster": ("cluster:cluster", "Start or stop a whole federation on this machine."),
     "coordinator": ("organization:coordinator", "Set up the coordinating organization."),
@@ -45,7 +44,7 @@ COMMANDS = {
     "resume-uploads": ("backup:resume", "Accept uploads again after a restore."),
     "rounds": ("rounds:rounds", "Start, list, abort, pause or resume rounds."),
     "scenario": ("scenario:scenario", "Create a scenario for simulations."),
-    "serve": ("organization:serve", "Run an organization's nodes on this host."),
+    "serve": ("serve:serve", "Run an organization's nodes on this host."),
     "simulate": ("simulate:simulate", "Run a scenario on a simulated clock."),
     "site": ("organization:site", "Set up a site."),
     "status": ("status:show_status", "Show the state of a site or of the alliance."),
@@ -85,8 +84,6 @@ def root_command() -> None:
 def main() -> None:
     # Many nodes share a machine, and a BLAS thread pool in each would oversubscribe it.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
-    # Arrow sizes its thread pool by this, and otherwise ignores a cgroup's CPU quota.
-    os.environ.setdefault("OMP_NUM_THREADS", str(count_usable_cpus()))
     # Exit by exception, so that a terminated command stops the processes that it started.
     signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))
     try:

@@ -1,6 +1,5 @@
-"""`fedlabel site`, `coordinator`, `serve`, `certificates` and `keys`."""
+"""`fedlabel site`, `coordinator`, `certificates` and `keys`."""
 
-import contextlib
 import itertools
 import re
 from pathlib import Path
@@ -8,19 +7,18 @@ from typing import Any
 
 import click
 
-from fedlabel.cli.options import image_directory_option, organization_option
+from fedlabel.cli.options import INPUT_FILE, image_directory_option, organization_option
 from fedlabel.cli.output import print_result
 from fedlabel.core.federation import WEEKDAYS, CoordinatorSettings, Member, Shift, Weekday
 from fedlabel.learning.calendars import validate_new_calendar
+from fedlabel.operations.deployment.company_certificate import install_company_certificate
 from fedlabel.operations.deployment.membership import compute_fingerprint
 from fedlabel.operations.deployment.organization import Organization
 from fedlabel.operations.deployment.rotation import rotate_keys
 from fedlabel.operations.deployment.setup import create_coordinator, create_site
-from fedlabel.operations.deployment.supervision import supervise_nodes
 from fedlabel.operations.deployment.topology import COORDINATOR_PREFIX, Topology
 from fedlabel.storage.node.files import read_toml
-from fedlabel.storage.node.logs import configure_logging
-from fedlabel.storage.node.tls import read_expiry_time
+from fedlabel.storage.node.tls import get_company_files, read_expiry_time
 
 _hosts_option = click.option(
     "--host",
@@ -173,17 +171,6 @@ def initialize_coordinator(
     _print_created(path, compute_fingerprint(read_toml(path, CoordinatorSettings)))
 
 
-@click.command()
-@organization_option
-@click.option("--host", help="This machine, if the organization has several.")
-@click.option("--without-servers", is_flag=True, help="Run no server, for a restore or a rebuild.")
-def serve(directory: Path, host: str | None, without_servers: bool) -> None:
-    """Run the nodes of this host in the foreground, and restart any that exits."""
-    configure_logging("serve")
-    with contextlib.suppress(KeyboardInterrupt, SystemExit):  # A requested stop is a success.
-        supervise_nodes(Organization(directory), host, without_servers=without_servers)
-
-
 certificates = click.Group("certificates")
 
 
@@ -199,6 +186,33 @@ def renew_certificates(directory: Path) -> None:
     document = {"nodes": [config.name for config in configs], "expires_at": expiry_time}
     text = f"Renewed {len(configs)} certificates. They expire on {expiry_time:%Y-%m-%d}."
     print_result(document, text)
+
+
+@certificates.command("install")
+@click.argument("chain_file", type=INPUT_FILE)
+@click.argument("key_file", type=INPUT_FILE)
+@click.option(
+    "--ca-file",
+    type=INPUT_FILE,
+    show_default="that of the previous installation, or else the system's",
+    help="The company's root certificate.",
+)
+@organization_option
+def install_certificate(
+    chain_file: Path, key_file: Path, ca_file: Path | None, directory: Path
+) -> None:
+    """Present the company's certificate to browsers and clients. Repeat this to renew it.
+
+    CHAIN_FILE has the certificate and then its intermediates, in PEM. No node restarts.
+    """
+    organization = Organization(directory)
+    install_company_certificate(organization, chain_file, key_file, ca_file)
+    expiry_time = read_expiry_time(get_company_files(organization.directory))
+    text = (
+        f"Installed the certificate. It expires on {expiry_time:%Y-%m-%d}. Clients must now trust "
+        "the company's authority instead of ca.pem."
+    )
+    print_result({"expires_at": expiry_time}, text)
 
 
 keys = click.Group("keys")

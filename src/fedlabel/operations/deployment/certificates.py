@@ -12,6 +12,7 @@ from typing import Self
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.hazmat.primitives.asymmetric.types import PrivateKeyTypes
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from fedlabel.errors import InvalidInputError
@@ -21,6 +22,7 @@ AUTHORITY_LIFETIME = timedelta(days=20 * 365)
 NODE_LIFETIME = timedelta(days=397)
 """Browsers reject server certificates with a longer lifetime."""
 CLOCK_SKEW_MARGIN = timedelta(days=2)
+LOOPBACK_NAMES = ("127.0.0.1", "localhost")
 
 
 def parse_host(host: str) -> x509.IPAddress | x509.DNSName:
@@ -30,14 +32,24 @@ def parse_host(host: str) -> x509.IPAddress | x509.DNSName:
         if not address.is_unspecified and "%" not in host:  # A zone is local to one machine.
             return x509.IPAddress(address)
     except ValueError:
-        if re.fullmatch(r"[A-Za-z0-9][A-Za-z0-9.-]{0,252}", host):
+        if re.fullmatch(r"[A-Za-z0-9][A-Za-z0-9-]*(\.[A-Za-z0-9-]+)*", host) and len(host) <= 253:
             return x509.DNSName(host)
     raise InvalidInputError(
         f"host {host!r} must be a reachable DNS name or IP address, without a scheme or port"
     )
 
 
-def _encode_key(key: ec.EllipticCurvePrivateKey) -> bytes:
+def _create_constraints(hosts: Iterable[str]) -> x509.NameConstraints:
+    """By RFC 5280, a DNS name permits its subdomains, and a type that is not listed is free."""
+    names = [parse_host(host) for host in sorted({*hosts, *LOOPBACK_NAMES})]
+    subtrees = [
+        name if isinstance(name, x509.DNSName) else x509.IPAddress(ipaddress.ip_network(name.value))
+        for name in names
+    ]
+    return x509.NameConstraints(subtrees, None)
+
+
+def encode_key(key: PrivateKeyTypes) -> bytes:
     return key.private_bytes(
         serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
     )
@@ -83,8 +95,34 @@ class CertificateAuthority:
         # TLS libraries look up an issuer by subject, so no two authorities may share one.
         common_name = f"fedlabel {organization_name} {secrets.token_hex(6)}"
         subject = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, common_name)])
+        return cls._sign_root(subject, key, None)
+
+    @classmethod
+    def _sign_root(
+        cls,
+        subject: x509.Name,
+        key: ec.EllipticCurvePrivateKey,
+        constraints: x509.NameConstraints | None,
+    ) -> Self:
         builder = _create_builder(subject, key, is_authority=True).issuer_name(subject)
+        if constraints is not None:
+            builder = builder.add_extension(constraints, critical=True)
         return cls(builder.sign(key, hashes.SHA256()), key)
+
+    def constrain_names(self, hosts: Iterable[str]) -> Self:
+        """Return this authority with a root certificate that is valid only for `hosts`.
+
+        The key and the subject stay, so each of its roots verifies the same node certificates.
+        """
+        constraints = _create_constraints(hosts)
+        if any(extension.value == constraints for extension in self.certificate.extensions):
+            return self
+        return self._sign_root(self.certificate.subject, self.key, constraints)
+
+    def create_pin(self) -> str:
+        """Return a root for the federation file. Constraints would publish the hosts' names."""
+        root = self._sign_root(self.certificate.subject, self.key, None)
+        return root.encode_certificate().decode()
 
     @classmethod
     def load(cls, certificate_file: Path, key_file: Path) -> Self:
@@ -103,7 +141,7 @@ class CertificateAuthority:
         return self.certificate.public_bytes(serialization.Encoding.PEM)
 
     def encode_key(self) -> bytes:
-        return _encode_key(self.key)
+        return encode_key(self.key)
 
     def issue_identity(self, node_name: str, role: Role, hosts: Iterable[str]) -> bytes:
         """Return a new private key and its server and client certificate, as one PEM file."""
@@ -124,4 +162,4 @@ class CertificateAuthority:
             .add_extension(authority_id, critical=False)
             .sign(self.key, hashes.SHA256())
         )
-        return _encode_key(key) + certificate.public_bytes(serialization.Encoding.PEM)
+        return encode_key(key) + certificate.public_bytes(serialization.Encoding.PEM)

@@ -17,6 +17,7 @@ from fedlabel.services.web.problems import UnauthorizedError
 from fedlabel.storage.node.config import generate_token
 from fedlabel.storage.node.files import read_json, write_private_json
 from fedlabel.storage.node.ownership import act_as_owner
+from fedlabel.storage.node.tls import find_api_ca_file
 
 CLIENT_FILE_NAME = "client.json"
 RETRY_SECONDS = 10
@@ -32,7 +33,7 @@ class StoredCredentials:
         self._json_keys: Sequence[str | int] = ()
         if self.path.exists():
             self._service: Service | SiteDescription = read_json(self.path, Service)
-            self.ca_file = directory / self._service.ca_file
+            self.ca_file = find_api_ca_file(directory / self._service.ca_file)
         else:
             self._read_cluster_file(directory, site_name, is_coordinator)
         self.urls: Sequence[str] = self._service.urls

@@ -17,6 +17,7 @@ from fedlabel.storage.node.config import NodeConfig, Role
 from fedlabel.storage.node.federation_file import read_federation
 from fedlabel.storage.node.files import write_file
 from fedlabel.storage.node.masking_keys import read_masking_keys
+from fedlabel.storage.node.tls import read_public_key
 from fedlabel.storage.store.etcd import open_store
 
 _FINGERPRINT_BYTES = 16
@@ -58,7 +59,9 @@ def _check_own_keys(organization: Organization, federation: Federation) -> None:
     if site not in (None, *federation.site_names) and organization.federation_file.exists():
         return  # The site is leaving.
     entry = federation.coordinator if site is None else federation.get_member(site)
-    is_own = entry.ca_certificate.split() == organization.ca_file.read_text().split()
+    is_own = read_public_key(entry.ca_certificate) == read_public_key(
+        organization.ca_file.read_text()
+    )
     if isinstance(entry, Member):
         key_file = next(config.masking_key_file for config in configs if config.masking_key_file)
         is_own &= entry.masking_key == read_masking_keys(key_file)[0].public_key

@@ -1,6 +1,7 @@
 """The directory of one organization, which is a site or the coordinator.
 
-ca.pem             the organization's certificate authority (public)
+ca.pem             the organization's certificate authority, constrained to its hosts
+company/           the company's own certificate for the API ports, if installed
 federation.toml    the federation file that the organization has accepted (public)
 client.json        the first operator token, for commands; no node reads it
 workers.toml       a site's workers, once they have changed
@@ -22,7 +23,7 @@ from msgspec.structs import replace
 from fedlabel.core.federation import CoordinatorSettings
 from fedlabel.core.masks import MaskingKey
 from fedlabel.errors import InvalidInputError
-from fedlabel.operations.deployment.certificates import CertificateAuthority
+from fedlabel.operations.deployment.certificates import LOOPBACK_NAMES, CertificateAuthority
 from fedlabel.operations.deployment.topology import (
     LOOPBACK_HOST,
     SERVER_COUNT,
@@ -82,8 +83,11 @@ class Organization:
         finally:
             os.close(descriptor)
 
+    def _list_config_files(self) -> list[Path]:
+        return sorted(self.directory.glob("nodes/*/node.toml"))
+
     def read_configs(self) -> list[NodeConfig]:
-        paths = sorted(self.directory.glob("nodes/*/node.toml"))
+        paths = self._list_config_files()
         if not paths:
             raise InvalidInputError(
                 f"{self.directory} has no nodes; create them with `fedlabel site init` or "
@@ -172,16 +176,25 @@ class Organization:
     def complete_creation(self) -> None:
         self._creation_marker.unlink()
 
+    def load_authority(self) -> CertificateAuthority:
+        return CertificateAuthority.load(self.ca_file, self.ca_key_file)
+
     def issue_identities(
         self, configs: Sequence[NodeConfig], authority: CertificateAuthority | None = None
     ) -> None:
-        """Give each node a new key and certificate. A running node uses them without a restart."""
-        authority = authority or CertificateAuthority.load(self.ca_file, self.ca_key_file)
+        """Give each node a new key and certificate. A running node uses them without a restart.
+
+        `ca_file` is written last, because a new key in it makes every node restart.
+        """
+        authority = authority or self.load_authority()
         for config in configs:
-            is_local = config.host in (LOOPBACK_HOST, "localhost")
-            hosts = [LOOPBACK_HOST, "localhost"] if is_local else [config.host]
+            hosts = LOOPBACK_NAMES if config.host in LOOPBACK_NAMES else [config.host]
             identity = authority.issue_identity(config.name, config.role, hosts)
             write_file(config.tls.identity_file, identity, PRIVATE_MODE)
+        nodes = [*configs, *map(read_node_config, self._list_config_files())]
+        root = authority.constrain_names(node.host for node in nodes).encode_certificate()
+        if root != self.ca_file.read_bytes():
+            write_file(self.ca_file, root)
 
     def create_nodes(self, configs: Sequence[NodeConfig]) -> None:
         self.issue_identities(configs)

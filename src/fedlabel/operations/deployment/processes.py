@@ -19,6 +19,7 @@ from fedlabel.operations.deployment.fork_server import NodeRequest
 from fedlabel.operations.deployment.runner import START_ORDER
 from fedlabel.storage.node.config import STORE_ROLES, NodeConfig
 from fedlabel.storage.node.pid_file import find_pid
+from fedlabel.storage.node.resources import count_usable_cpus
 from fedlabel.storage.store_server.install import find_etcd
 
 _TERMINATE_TIMEOUT_SECONDS = 5.0
@@ -36,7 +37,9 @@ class HelperProcess(subprocess.Popen[bytes]):
     def __init__(self, module_name: str) -> None:
         self._module_name = module_name
         command, pipe = [sys.executable, "-P", "-m", module_name], subprocess.PIPE
-        environment = os.environ | {"OPENBLAS_NUM_THREADS": "1"}
+        # Arrow sizes its thread pool by OMP_NUM_THREADS, and otherwise ignores a CPU quota.
+        environment = {"OMP_NUM_THREADS": str(count_usable_cpus()), **os.environ}
+        environment |= {"OPENBLAS_NUM_THREADS": "1"}
         super().__init__(command, stdin=pipe, stdout=pipe, env=environment, start_new_session=True)
 
     def send_request(self, request: object) -> None:

@@ -51,10 +51,7 @@ def _revoke_tokens(organization: Organization, servers: list[NodeConfig]) -> Non
 def rotate_keys(
     organization: Organization, keeps_tokens: bool
 ) -> tuple[Path, Member | CoordinatorSettings]:
-    """Return the new public file and its content. After a kill, the command is run again.
-
-    The authority's certificate is written last, because its change makes every node restart.
-    """
+    """Return the new public file and its content. After a kill, the command is run again."""
     with organization.lock_directory():
         configs = organization.read_configs()
         site = configs[0].site
@@ -68,10 +65,8 @@ def rotate_keys(
         if not keeps_tokens:
             _revoke_tokens(organization, [config for config in configs if config.initial_tokens])
         authority = CertificateAuthority.generate(configs[0].name.removesuffix("-server-0"))
-        certificate = authority.encode_certificate()
-        entry = replace(entry, ca_certificate=certificate.decode())
+        entry = replace(entry, ca_certificate=authority.create_pin())
         write_file(organization.ca_key_file, authority.encode_key(), PRIVATE_MODE)
         write_toml(public_file, entry)
         organization.issue_identities(configs, authority)
-        write_file(organization.ca_file, certificate)
         return public_file, entry

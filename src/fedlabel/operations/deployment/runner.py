@@ -12,10 +12,11 @@ from pathlib import Path
 
 import uvloop
 
-from fedlabel.errors import FedlabelError
+from fedlabel.errors import FedlabelError, InvalidInputError
 from fedlabel.storage.node.config import NodeConfig, Role
 from fedlabel.storage.node.files import ReloadingFile
 from fedlabel.storage.node.logs import configure_logging
+from fedlabel.storage.node.tls import read_public_key
 
 EntryPoint = Callable[[NodeConfig], Awaitable[None]]
 
@@ -47,11 +48,18 @@ def _raise_open_file_limit() -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (new_limit, hard_limit))
 
 
+def _read_authority_key(ca_file: Path) -> bytes:
+    try:
+        return read_public_key(ca_file.read_text())
+    except ValueError as error:
+        raise InvalidInputError(f"{ca_file} holds no PEM certificate") from error
+
+
 async def _stop_after_key_rotation(config: NodeConfig, task: asyncio.Future[None]) -> None:
     """etcd reads its authority only once, and open connections would outlive their certificates."""
-    authority = ReloadingFile(config.tls.ca_file, Path.read_bytes)
-    initial_certificate = authority.get()
-    while authority.get() == initial_certificate:
+    authority = ReloadingFile(config.tls.ca_file, _read_authority_key)
+    initial_key = authority.get()
+    while authority.get() == initial_key:
         await asyncio.sleep(_AUTHORITY_POLL_SECONDS)
     logger.info("stopping, because the certificate authority was replaced")
     task.cancel()

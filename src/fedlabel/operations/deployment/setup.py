@@ -51,7 +51,7 @@ def create_site(
     member = replace(
         member,
         masking_key=create_masking_key(configs),
-        ca_certificate=organization.ca_file.read_text(),
+        ca_certificate=organization.load_authority().create_pin(),
     )
     path = organization.get_public_file(member.name)
     write_toml(path, member)
@@ -62,6 +62,7 @@ def create_site(
 def create_coordinator(organization: Organization, topology: Topology) -> Path:
     """Return the public file that holds the coordinator's section of the federation file."""
     path = organization.get_public_file(None)
-    write_toml(path, describe_coordinator(_create_organization(organization, topology)))
+    settings = describe_coordinator(_create_organization(organization, topology))
+    write_toml(path, replace(settings, ca_certificate=organization.load_authority().create_pin()))
     organization.complete_creation()
     return path

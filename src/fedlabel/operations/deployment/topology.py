@@ -8,7 +8,7 @@ from cryptography import x509
 from msgspec.structs import replace
 
 from fedlabel.errors import InvalidInputError
-from fedlabel.operations.deployment.certificates import parse_host
+from fedlabel.operations.deployment.certificates import LOOPBACK_NAMES, parse_host
 from fedlabel.storage.node.config import ALL_INTERFACES, Address, Peer, StoreMember
 
 LOOPBACK_HOST = "127.0.0.1"
@@ -24,7 +24,7 @@ def get_listen_address(address: Address, listen_host: str | None = None) -> Addr
     A node with a host name binds all interfaces: etcd binds only IP addresses, and many systems
     resolve their own name to loopback.
     """
-    if address.host in (LOOPBACK_HOST, "localhost"):
+    if address.host in LOOPBACK_NAMES:
         default_host = LOOPBACK_HOST
     else:
         is_name = isinstance(parse_host(address.host), x509.DNSName)

@@ -1,8 +1,10 @@
 """Probes the servers and store members of this node's own organization."""
 
 import asyncio
+import ssl
 import time
 from collections.abc import Iterator
+from datetime import datetime
 from http import HTTPStatus
 
 import aiohttp
@@ -10,13 +12,20 @@ import msgspec
 from prometheus_client.core import Metric
 
 from fedlabel.core.federation import SECONDS_PER_DAY
-from fedlabel.services.web.metrics import create_gauge, create_labeled_gauge
+from fedlabel.services.web.metrics import create_gauge, create_labeled_gauge, create_time_gauge
 from fedlabel.storage.node.config import STORE_ROLES, Address, NodeConfig, Role
-from fedlabel.storage.node.tls import create_internal_client_context, read_expiry_time
+from fedlabel.storage.node.tls import (
+    create_api_client_context,
+    create_internal_client_context,
+    find_api_files,
+    read_expiry_time,
+)
 from fedlabel.storage.store.gateway import StoreFullError
 
 _PROBE_TIMEOUT = aiohttp.ClientTimeout(total=1.0)
 _CERTIFICATE_WARNING_DAYS = 30
+_COMPANY_CERTIFICATE_WARNING_DAYS = 7
+"""An ACME client renews a certificate when a few weeks are left."""
 _QUORUM_LOSS_EFFECTS = {
     Role.SITE_STORE: (
         "Labeling and uploads are stopped at this site, and rounds wait. Saved labels are kept, "
@@ -66,13 +75,28 @@ async def _probe_node(
     return NodeHealth(name, role, status_code == HTTPStatus.OK, is_running)
 
 
+def _create_session(context: ssl.SSLContext) -> aiohttp.ClientSession:
+    connector = aiohttp.TCPConnector(ssl=context)
+    return aiohttp.ClientSession(connector=connector, timeout=_PROBE_TIMEOUT)
+
+
+def _read_company_expiry_time(config: NodeConfig) -> datetime | None:
+    files = find_api_files(config.tls)
+    return None if files == config.tls else read_expiry_time(files)
+
+
 async def probe_nodes(config: NodeConfig) -> list[NodeHealth]:
     store_role = Role.ALLIANCE_STORE if config.site is None else Role.SITE_STORE
-    targets = [(server.name, config.role, server.address) for server in config.servers]
-    targets += [(member.name, store_role, member.client_address) for member in config.store_members]
-    connector = aiohttp.TCPConnector(ssl=create_internal_client_context(config.tls))
-    async with aiohttp.ClientSession(connector=connector, timeout=_PROBE_TIMEOUT) as session:
-        return await asyncio.gather(*(_probe_node(session, *target) for target in targets))
+    async with (
+        _create_session(create_api_client_context(config.tls)) as api_session,
+        _create_session(create_internal_client_context(config.tls)) as store_session,
+    ):
+        targets = [(api_session, peer.name, config.role, peer.address) for peer in config.servers]
+        targets += [
+            (store_session, member.name, store_role, member.client_address)
+            for member in config.store_members
+        ]
+        return await asyncio.gather(*(_probe_node(*target) for target in targets))
 
 
 def create_health_gauges(config: NodeConfig, nodes: list[NodeHealth]) -> list[Metric]:
@@ -82,6 +106,9 @@ def create_health_gauges(config: NodeConfig, nodes: list[NodeHealth]) -> list[Me
         create_labeled_gauge("node_healthy", "1 if the node passes its check.", "node", states),
         create_gauge("store_full", "1 at the quota.", any(node.is_full for node in nodes)),
         create_gauge("certificate_expiry_timestamp_seconds", "Of this replica.", expiry_time),
+        create_time_gauge(
+            "company_certificate_expiry", "If installed.", _read_company_expiry_time(config)
+        ),
     ]
 
 
@@ -114,4 +141,11 @@ def list_health_warnings(config: NodeConfig, nodes: list[NodeHealth]) -> Iterato
             f"The certificate of {config.name} expires in {remaining_days:.0f} days, and its "
             "connections will then fail. "
             "Run `fedlabel certificates renew`."
+        )
+    expiry_time = _read_company_expiry_time(config)
+    warning_seconds = _COMPANY_CERTIFICATE_WARNING_DAYS * SECONDS_PER_DAY
+    if expiry_time and expiry_time.timestamp() - time.time() < warning_seconds:
+        yield (
+            f"The company's certificate expires on {expiry_time:%Y-%m-%d}, and browsers and "
+            "cameras will then fail. Install its successor with `fedlabel certificates install`."
         )

@@ -1,7 +1,7 @@
 """TLS 1.3 contexts that apply renewed certificates and changed pins to each new connection.
 
-Every context trusts only the authorities that it names, never the system's. A certificate of one
-organization is therefore rejected during the handshake by the nodes of any other.
+Every context for mutual TLS trusts only the authorities that it names, never the system's. A
+certificate of one organization is therefore rejected during the handshake by any other's nodes.
 """
 
 import functools
@@ -13,6 +13,7 @@ from typing import Any
 
 from cryptography import x509
 from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
 from fedlabel.core.federation import Federation, Member
 from fedlabel.errors import ForbiddenError
@@ -54,6 +55,12 @@ class _ReloadingContext(ssl.SSLContext):
         return self.get_current().wrap_socket(*args, **kwargs)
 
 
+def _wrap_context(get_current: Callable[[], ssl.SSLContext]) -> ssl.SSLContext:
+    context = _ReloadingContext(get_current().protocol)
+    context.get_current = get_current
+    return context
+
+
 def _create_context(
     tls: TlsFiles,
     get_trusted_pem: Callable[[], str | None],
@@ -65,14 +72,47 @@ def _create_context(
         file_version = get_file_version(tls.identity_file)
         return _build_context(is_server, tls.identity_file, file_version, get_trusted_pem(), curve)
 
-    context = _ReloadingContext(get_current().protocol)
-    context.get_current = get_current
-    return context
+    return _wrap_context(get_current)
+
+
+def get_company_files(directory: Path) -> TlsFiles:
+    """Return the paths that `certificates install` writes in an organization's `directory`."""
+    return TlsFiles(directory / "company/ca.pem", directory / "company/identity.pem")
+
+
+def find_api_files(tls: TlsFiles) -> TlsFiles:
+    """Return the company's files if they are installed, or else `tls`."""
+    company = get_company_files(tls.ca_file.parent)
+    return company if company.identity_file.exists() else tls
+
+
+def find_api_ca_file(own_ca_file: Path) -> Path | None:
+    """Return what verifies the organization's API ports. `None` is the system's authorities."""
+    company = get_company_files(own_ca_file.parent)
+    if not company.identity_file.exists():
+        return own_ca_file
+    return company.ca_file if company.ca_file.exists() else None
 
 
 def create_api_server_context(tls: TlsFiles) -> ssl.SSLContext:
     """For the port of a site server or coordinator where clients authenticate with tokens."""
-    return _create_context(tls, lambda: None, is_server=True)
+
+    def get_current() -> ssl.SSLContext:
+        path = find_api_files(tls).identity_file
+        return _build_context(True, path, get_file_version(path), None, None)
+
+    return _wrap_context(get_current)
+
+
+@functools.lru_cache(maxsize=4)
+def _build_api_client_context(trusted_pem: str | None) -> ssl.SSLContext:
+    return ssl.create_default_context(cadata=trusted_pem)
+
+
+def create_api_client_context(tls: TlsFiles) -> ssl.SSLContext:
+    """For connections to that port. It does not follow later changes of the files."""
+    ca_file = find_api_ca_file(tls.ca_file)
+    return _build_api_client_context(ca_file.read_text() if ca_file else None)
 
 
 def create_internal_server_context(tls: TlsFiles) -> ssl.SSLContext:
@@ -81,7 +121,7 @@ def create_internal_server_context(tls: TlsFiles) -> ssl.SSLContext:
 
 
 def create_internal_client_context(tls: TlsFiles) -> ssl.SSLContext:
-    """For connections to any node of the same organization."""
+    """For mutual TLS with a node of the same organization."""
     return _create_context(tls, tls.ca_file.read_text, is_server=False)
 
 
@@ -110,6 +150,12 @@ def create_uplink_server_context(
 
 def read_expiry_time(tls: TlsFiles) -> datetime:
     return x509.load_pem_x509_certificate(tls.identity_file.read_bytes()).not_valid_after_utc
+
+
+def read_public_key(certificate_pem: str) -> bytes:
+    """Return what identifies an authority, whose certificates can differ in their constraints."""
+    key = x509.load_pem_x509_certificate(certificate_pem.encode()).public_key()
+    return key.public_bytes(Encoding.DER, PublicFormat.SubjectPublicKeyInfo)
 
 
 def _is_issued_by(certificate: x509.Certificate, authority_pem: str) -> bool:

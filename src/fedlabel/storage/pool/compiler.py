@@ -14,8 +14,9 @@ from fedlabel.storage.node.cache import prepare_cache_directory
 Function = TypeVar("Function", bound=Callable[..., Any])
 
 _INLINED_MODULES = "compiler", "hashing", "quantization", "simd"
+_IN_TREE_CACHE = Path(__file__).with_name("__pycache__")
 
-if not (os.environ.get("NUMBA_CACHE_DIR") or os.access(Path(__file__).parent, os.W_OK)):
+if not (os.environ.get("NUMBA_CACHE_DIR") or os.access(_IN_TREE_CACHE, os.W_OK)):
     prepare_cache_directory()  # Numba raises an error unless it can write its cache somewhere.
 
 
