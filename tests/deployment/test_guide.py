@@ -37,9 +37,10 @@ HOSTS = {
     "alliance": ["coordinator.example"],
     "north": ["north.example"],
     "south": ["10.213.0.2"],
-    "west": ["west-1.example", "west-2.example", "10.213.0.3"],
+    "west": ["west-1.example", "west-2.example", "fd00:213::3"],
     "east": ["10.213.0.4"],
 }
+IPV6_NAMES = ["coordinator.example", "west-1.example"]
 FOUNDERS = ["north", "south", "west"]
 FINAL_MEMBERS = ["north", "west", "east"]
 ROUND_TIMEOUT_SECONDS = 240
@@ -220,7 +221,7 @@ def trial(tmp_path):
     with contextlib.ExitStack() as cleanup:
         try:
             hosts = itertools.chain(*HOSTS.values())
-            network = cleanup.enter_context(NamespaceNetwork(tmp_path, hosts))
+            network = cleanup.enter_context(NamespaceNetwork(tmp_path, hosts, IPV6_NAMES))
         except (OSError, subprocess.CalledProcessError):
             warnings.warn("cannot create network namespaces; using loopback", stacklevel=1)
             network = None

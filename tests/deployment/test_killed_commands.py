@@ -12,12 +12,15 @@ import pytest
 import urllib3
 
 from fedlabel.client import Client
+from fedlabel.core.federation import Member
 from fedlabel.core.ledger import Ledger
 from fedlabel.errors import FedlabelError
 from fedlabel.operations.cluster.ports import allocate_ports
 from fedlabel.operations.deployment.organization import Organization, get_server_urls
 from fedlabel.services.worker.ledger_replica import LedgerFiles, LedgerReplica
+from fedlabel.storage.node.files import read_toml
 from fedlabel.storage.node.pid_file import find_pid
+from fedlabel.storage.node.tls import read_public_key
 from tests.support.cluster import wait_until
 from tests.support.commands import (
     invoke_command,
@@ -185,7 +188,8 @@ def test_init_can_be_repeated(tmp_path, effect_index):
     line = f"site init --directory {tmp_path} --name a --host localhost --experts 3"
     assert kill_command(effect_index, *line.split())
     invoke_command(line)
-    assert (tmp_path / "ca.pem").read_text() in (tmp_path / "a.member.toml").read_text()
+    pin = read_toml(tmp_path / "a.member.toml", Member).ca_certificate
+    assert read_public_key(pin) == read_public_key((tmp_path / "ca.pem").read_text())
 
 
 def test_repeated_worker_add_puts_no_second_worker_on_its_port(tmp_path):

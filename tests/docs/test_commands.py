@@ -2,7 +2,8 @@
 
 tests/deployment/test_guide.py runs docs/deployment.md, whose commands need several hosts, and
 tests/images/test_manual.py runs docs/images.md.
-tests/lifecycle/test_first_year.py runs docs/maintenance.md.
+tests/lifecycle/test_first_year.py runs docs/maintenance.md, and
+tests/deployment/test_company.py runs docs/company.md.
 """
 
 import contextlib
@@ -26,7 +27,7 @@ from tests.support.manual import is_fedlabel_command, read_shell_lines
 PAGES = [
     page
     for page in [REPOSITORY / "README.md", *sorted(REPOSITORY.glob("docs/*.md"))]
-    if page.name not in ("deployment.md", "images.md", "maintenance.md")
+    if page.name not in ("company.md", "deployment.md", "images.md", "maintenance.md")
     and any(map(is_fedlabel_command, read_shell_lines(page)))
 ]
 # Appended to the documented command, so that they override its sizes.

@@ -6,12 +6,13 @@ import subprocess
 import sys
 
 
-def install_conda_package(specification, sha256, directory):
+def install_conda_package(specification, sha256, directory, with_dependencies=False):
     # rattler starts threads, and the caller forks later.
-    subprocess.run([sys.executable, "-P", __file__, specification, sha256, directory], check=True)
+    arguments = [specification, sha256, directory, "1" * with_dependencies]
+    subprocess.run([sys.executable, "-P", __file__, *arguments], check=True)
 
 
-async def _install_package(specification, sha256, directory):
+async def _install_package(specification, sha256, directory, with_dependencies):
     import rattler
 
     virtual_packages = rattler.VirtualPackage.detect()
@@ -19,7 +20,9 @@ async def _install_package(specification, sha256, directory):
         ["conda-forge"], [specification], virtual_packages=virtual_packages
     )
     (record,) = (record for record in records if record.sha256 == bytes.fromhex(sha256))
-    await rattler.install([record], directory, show_progress=False)
+    await rattler.install(
+        records if with_dependencies else [record], directory, show_progress=False
+    )
 
 
 if __name__ == "__main__":

@@ -10,17 +10,21 @@ def _run_ip(*arguments):
 
 
 class NamespaceNetwork:
-    """Each host is a name or an address in 10.213.0.0/24. Names resolve only on these hosts."""
+    """Each host is a name, or an address in 10.213.0.0/24 or fd00:213::/64.
 
-    def __init__(self, directory, hosts):
+    Names resolve only on these hosts, and those in `ipv6_names` only to an IPv6 address.
+    """
+
+    def __init__(self, directory, hosts, ipv6_names=()):
         self._prefix = f"fedlabel-{secrets.token_hex(3)}"
         self._switch = f"{self._prefix}-switch"
         self._hosts_file = directory / "hosts"
         self._cleanup = contextlib.ExitStack()
         self._addresses = {
-            host: host if host[0].isdigit() else f"10.213.0.{100 + index}"
+            host: host if host[0].isdigit() or ":" in host else f"10.213.0.{100 + index}"
             for index, host in enumerate(hosts)
         }
+        self._addresses |= {name: f"fd00:213::{100 + i}" for i, name in enumerate(ipv6_names)}
 
     def __enter__(self):
         entries = {"localhost": "127.0.0.1"} | self._addresses
@@ -45,7 +49,12 @@ class NamespaceNetwork:
         peer = ["peer", "name", port, "netns", self._switch]
         _run_ip("-n", namespace, "link", "add", "eth0", "type", "veth", *peer)
         _run_ip("-n", self._switch, "link", "set", port, "master", "bridge0", "up")
-        _run_ip("-n", namespace, "address", "add", f"{self._addresses[host]}/24", "dev", "eth0")
+        # Each host also has a source address in the other family.
+        address, number = self._addresses[host], 200 + int(port.removeprefix("port"))
+        ipv4, ipv6 = f"10.213.0.{number}", f"fd00:213::{number}"
+        ipv4, ipv6 = (ipv4, address) if ":" in address else (address, ipv6)
+        _run_ip("-n", namespace, "address", "add", f"{ipv4}/24", "dev", "eth0")
+        _run_ip("-n", namespace, "address", "add", f"{ipv6}/64", "dev", "eth0", "nodad")
         for device in ("lo", "eth0"):
             _run_ip("-n", namespace, "link", "set", device, "up")
 

@@ -72,6 +72,8 @@ def test_retry_sends_no_part_of_a_changed_file(tmp_path, monkeypatch, is_replace
         (204, "", b""),
         (302, "text/html", b""),
         (403, "text/html", b"<p>Blocked</p>"),
+        (404, "text/html", b"<p>No route</p>"),
+        (500, "text/html", b"<p>Error</p>"),
     ],
 )
 def test_reply_of_a_gateway_is_an_outage(monkeypatch, status, content_type, data):

@@ -6,7 +6,9 @@ from fedlabel.errors import InvalidInputError
 from fedlabel.storage.tables.csv_layout import CsvLayout
 
 _LINE = re.compile(rb"[^\r\n]*+(?:\r\n?|\n)?")
-_QUOTED_VALUE = re.compile(rb'"(?:[^"]++|"")*+"(?P<rest>[^\r\n]*+)')
+# Before Python 3.11.5, as in Debian 12, a possessive group ends where its failed last attempt did.
+# The alternative `(?!)` fails without moving.
+_QUOTED_VALUE = re.compile(rb'"(?:[^"]++|""|(?!))*+"(?P<rest>[^\r\n]*+)')
 
 
 class QuoteChecker:
@@ -24,7 +26,7 @@ class QuoteChecker:
         value_byte = rb"[^\r\n%s]" % re.escape(self._delimiter)
         # A quote opens a value only at the start of a field.
         self._single_line_values = re.compile(
-            rb'(?:[^"]++|(?<=%s)"|"(?:[^"\r\n]++|"")*+")*+' % value_byte
+            rb'(?:[^"]++|(?<=%s)"|"(?:[^"\r\n]++|""|(?!))*+"|(?!))*+' % value_byte
         )
 
     def check_block(self, block: bytes, is_last: bool) -> None:

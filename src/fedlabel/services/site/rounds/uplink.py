@@ -50,6 +50,8 @@ from fedlabel.storage.node.tls import create_uplink_client_context
 CONFIRMATION_TIMEOUT_SECONDS = 2.0
 _MAX_CONFIRMATION_AGE_SECONDS = 5.0
 _RECONNECT_SECONDS = 0.25
+_PROXY_REFUSAL_SECONDS = 10.0
+"""A wrong password or rule needs an operator, and fast retries would flood the proxy's log."""
 _URL_RELOAD_SECONDS = 1.0
 _MAX_UNCONFIRMED_PONG_COUNT = 64
 
@@ -169,6 +171,8 @@ class Uplink:
         finally:
             self._receive_times.pop(url, None)
             self._renewals.pop(url, None)
+        if isinstance(error, aiohttp.ClientHttpProxyError) and error.status < 500:
+            await asyncio.sleep(_PROXY_REFUSAL_SECONDS)
         raise UnavailableError(str(error) or type(error).__name__) from error
 
     async def _open_socket(self, session: aiohttp.ClientSession, url: str) -> MessageSocket:

@@ -1,0 +1,339 @@
+"""Follows docs/company.md: a site behind both kinds of proxy, as an account without a home.
+
+Only the forward proxy knows the coordinator's name. Without root, the site runs as this account.
+"""
+
+import contextlib
+import json
+import os
+import re
+import shutil
+import signal
+import ssl
+import subprocess
+import sys
+import sysconfig
+import tempfile
+from pathlib import Path
+from urllib.parse import quote, urljoin
+
+import psutil
+import pytest
+import urllib3
+from playwright.sync_api import expect, sync_playwright
+
+from benchmarks.support.browser import launch_chromium, open_page, wait_for_frame
+from fedlabel import Client
+from fedlabel.errors import UnavailableError
+from fedlabel.operations.cluster.ports import allocate_ports
+from fedlabel.operations.deployment.organization import Organization
+from fedlabel.storage.store_server.install import find_etcd
+from tests.support import company
+from tests.support.cluster import wait_until
+from tests.support.commands import (
+    FEDLABEL,
+    REPOSITORY,
+    invoke_command,
+    run_command,
+    start_command,
+    write_frames,
+)
+from tests.support.manual import read_shell_lines
+
+SERVICE_ID = 65534 if os.geteuid() == 0 else os.geteuid()
+SITES = ("north", "south", "west")
+START_TIMEOUT_SECONDS = 180
+# While the file `gateway-STATUS` exists, the reverse proxy answers like a sign-in gateway.
+GATEWAY_DIRECTIVES = """
+    default_type text/html;
+    if ($uri = /sign-in) { return 200 '<h1>Company sign-in</h1>'; }
+    if (-f DIRECTORY/gateway-200) { return 200 '<h1>Maintenance</h1>'; }
+    if (-f DIRECTORY/gateway-302) { return 302 /sign-in; }
+    if (-f DIRECTORY/gateway-401) { return 401 '{"detail": "no session"}'; }
+    if (-f DIRECTORY/gateway-404) { return 404; }
+    if (-f DIRECTORY/gateway-502) { return 502; }
+"""
+
+expect.set_options(timeout=60_000)
+
+
+def create_service_program(etcd):
+    """Return `fedlabel` as the service account. This interpreter may be private to root."""
+    words = ["env", "-u", "NUMBA_CACHE_DIR", "-u", "XDG_CACHE_HOME", "HOME=/nonexistent"]
+    words += [f"FEDLABEL_ETCD={etcd}", f"TMPDIR={etcd.parent}"]
+    if os.geteuid() != 0:
+        return [*words, *FEDLABEL]
+    words += [f"PYTHONPATH={REPOSITORY / 'src'}:{sysconfig.get_path('purelib')}"]
+    words += [f"/usr/bin/python3.{sys.version_info.minor}", "-m", "fedlabel"]
+    return ["setpriv", f"--reuid={SERVICE_ID}", f"--regid={SERVICE_ID}", "--clear-groups", *words]
+
+
+class Deployment:
+    def __init__(self, directory, cleanup):
+        self.directory, self._cleanup = directory, cleanup
+        self.north = Organization(directory / "north")
+        self.authority = company.CompanyAuthority(directory)
+        self._ports = allocate_ports()
+        self.forward_port, self._site_port, self._alliance_port = (
+            next(self._ports) for _ in range(3)
+        )
+        self.url = f"https://localhost:{self._site_port}/north"
+        (directory / "scratch").mkdir()
+        os.chown(directory / "scratch", SERVICE_ID, -1)
+        etcd = Path(shutil.copy(find_etcd(), directory / "scratch"))
+        self._service_program = create_service_program(etcd)
+        password = quote(company.PROXY_PASSWORD, safe="")
+        proxy_url = f"http://site:{password}@127.0.0.1:{self.forward_port}"
+        self.environment = os.environ | {"HTTPS_PROXY": proxy_url, "NO_PROXY": ""}
+
+    def run_manual_command(self, prefix, *extra_arguments):
+        """Run the manual's `sudo [-u fedlabel] fedlabel PREFIX ...` on this machine."""
+        lines = [" ".join(words) for words in read_shell_lines(company.MANUAL_PAGE)]
+        (line,) = (line for line in lines if f"fedlabel {prefix}" in line)
+        program = self._service_program if line.startswith("sudo -u") else FEDLABEL
+        line = line[line.index(prefix) :].replace("/srv/north", "north")
+        arguments = [*line.replace("north.example", "::1").split(), *extra_arguments]
+        run_command(*arguments, program=program, cwd=self.directory, env=self.environment)
+
+    def create_organizations(self):
+        self.north.directory.mkdir()
+        os.chown(self.north.directory, SERVICE_ID, -1)
+        self.run_manual_command("site init", "--port", next(allocate_ports()))
+        with contextlib.chdir(self.directory):
+            invoke_command(
+                "coordinator init --directory alliance --host coordinator.example "
+                f"--listen 127.0.0.1 --port {next(allocate_ports())}"
+            )
+            for name in SITES[1:]:
+                invoke_command(
+                    f"site init --directory {name} --name {name} --host localhost --experts 12 "
+                    f"--workers 1 --port {next(allocate_ports())}"
+                )
+            members = " ".join(f"{name}/{name}.member.toml" for name in SITES)
+            invoke_command(
+                f"federation create federation.toml {members}"
+                " --coordinator alliance/coordinator.toml --classes normal,hot_spot "
+                "--feature-count 8 --daily-label-budget 6000"
+            )
+            path = Path("federation.toml")
+            text = re.sub(r"reply_seconds = .*", "reply_seconds = 0", path.read_text())
+            path.write_text(text.replace("manual_rounds = false", "manual_rounds = true"))
+            for name in ("alliance", *SITES[1:]):
+                invoke_command(f"federation install federation.toml --directory {name}")
+        self.run_manual_command("federation install")
+        self.install_certificate()
+
+    def install_certificate(self, days=90):
+        chain_file, key_file = self.authority.write_identity("chain", ["::1", "localhost"], days)
+        key_file.rename(self.directory / "key.pem")
+        self.run_manual_command("certificates install")
+        return chain_file
+
+    def read_service(self, name):
+        return json.loads((self.directory / name / "client.json").read_text())
+
+    def start_nodes(self):
+        identity = self.authority.write_identity("proxy", ["localhost"])
+        alliance_urls = self.read_service("alliance")["urls"]
+        servers = company.format_forward_proxy(self.directory, self.forward_port)
+        servers += company.format_reverse_proxy(
+            self._site_port,
+            identity,
+            self.read_service("north")["urls"],
+            "localhost",
+            self.authority.root_file,
+            GATEWAY_DIRECTIVES.replace("DIRECTORY", str(self.directory)),
+        )
+        servers += company.format_reverse_proxy(
+            self._alliance_port,
+            identity,
+            [url.replace("coordinator.example", "127.0.0.1") for url in alliance_urls],
+            "coordinator.example",
+            self.directory / "alliance/ca.pem",
+        )
+        self._cleanup.enter_context(company.run_nginx(self.directory, self._site_port, servers))
+        for name in ("alliance", *SITES):
+            command = start_command(
+                *("serve", "--directory", name),
+                program=self._service_program if name == "north" else FEDLABEL,
+                log_file=self.directory / f"{name}.log",
+                cwd=self.directory,
+                env=self.environment,
+            )
+            self._cleanup.enter_context(command)
+        for name in SITES:
+            wait_until(lambda name=name: self._is_ready(name), START_TIMEOUT_SECONDS)
+
+    def _is_ready(self, name):
+        with contextlib.suppress(UnavailableError):
+            status = self.create_client(name, retry_seconds=0).get_status()
+            return not status["warnings"]
+        return False
+
+    def create_client(self, name="north", **options):
+        service = self.read_service(name)
+        urls = {"north": self.url, "alliance": f"https://localhost:{self._alliance_port}/north/"}
+        ca_file = self.authority.root_file if name in urls else self.directory / name / "ca.pem"
+        token = service["operator_token"]
+        return Client(urls.get(name, service["urls"]), token, ca_file, **options)
+
+    def pick_frames(self):
+        """Run a round, and return whether the site has enough frames for the tests."""
+        assert self.create_client("alliance").run_round(timeout_seconds=90)["state"] == "committed"
+        return len(self.create_client().list_assignments()) >= 12
+
+    def read_pids(self):
+        paths = self.north.directory.glob("nodes/*/node.pid")
+        return {path.parent.name: int(path.read_text()) for path in paths}
+
+    @contextlib.contextmanager
+    def intercept_requests(self, status):
+        (self.directory / f"gateway-{status}").touch()
+        try:
+            yield
+        finally:
+            (self.directory / f"gateway-{status}").unlink()
+
+    def count_responses(self, text):
+        return len(re.findall(text, (self.directory / "access.log").read_text()))
+
+
+@pytest.fixture(scope="module")
+def deployment(tmp_path_factory):
+    with contextlib.ExitStack() as cleanup:
+        # The directories of `tmp_path_factory` are private to this account.
+        directory = Path(cleanup.enter_context(tempfile.TemporaryDirectory()))
+        directory.chmod(0o755)
+        logs = tmp_path_factory.mktemp("logs")
+        cleanup.callback(lambda: [shutil.copy(path, logs) for path in directory.glob("*.log")])
+        deployment = Deployment(directory, cleanup)
+        deployment.create_organizations()
+        deployment.start_nodes()
+        for seed, name in enumerate(SITES):
+            frames = write_frames(directory / f"{name}.parquet", 3000, seed)
+            deployment.create_client(name).upload_frames(frames)
+        wait_until(deployment.pick_frames, START_TIMEOUT_SECONDS)
+        yield deployment
+
+
+@pytest.fixture
+def page(deployment, tmp_path):
+    """A browser that trusts the company's root, and not ca.pem."""
+    database = tmp_path / ".pki/nssdb"
+    database.mkdir(parents=True)
+    options = ["-A", "-t", "C,,", "-n", "company", "-i", deployment.authority.root_file]
+    subprocess.run(["certutil", "-d", f"sql:{database}", *options], check=True)
+    environment = os.environ | {"HOME": str(tmp_path)}
+    with sync_playwright() as playwright, launch_chromium(playwright, env=environment) as browser:
+        yield browser.new_page()
+
+
+def label_frame(page, deployment):
+    """Answer the frame on the page, and return once the site has the label."""
+    frame_id = wait_for_frame(page)
+    page.keyboard.press("1")
+    wait_until(lambda: deployment.create_client().find_label(frame_id=frame_id))
+    expect(page.locator("#frame-id")).not_to_have_text(frame_id)
+
+
+def test_only_the_links_to_the_coordinator_use_the_forward_proxy(deployment):
+    status = deployment.create_client().get_status()
+    assert status["warnings"] == [] and all(status["coordinator_links"].values())
+    server = psutil.Process(deployment.read_pids()["north-server-0"])
+    ports = [item.raddr.port for item in server.net_connections() if item.raddr]
+    assert ports.count(deployment.forward_port) == len(status["coordinator_links"])
+    # Go never sends loopback traffic to a proxy, so only the environment shows the difference.
+    (etcd,) = psutil.Process(deployment.read_pids()["north-store-0"]).children()
+    assert "HTTPS_PROXY" in server.environ() and "HTTPS_PROXY" not in etcd.environ()
+    secret = quote(company.PROXY_PASSWORD, safe="")
+    files = [path for path in deployment.north.directory.iterdir() if path.is_file()]
+    assert [
+        (path.name, path.stat().st_mode & 0o777) for path in files if secret in path.read_text()
+    ] == [("service.env", 0o600)]
+
+
+def test_expert_labels_through_the_reverse_proxy_and_its_outages(deployment, page):
+    requested_urls = []
+    page.on("request", lambda request: requested_urls.append(request.url))
+    open_page(page, deployment.url, deployment.create_client().add_account("alice"))
+    label_frame(page, deployment)
+    page.evaluate("navigator.serviceWorker.ready")
+    for status in (200, 302, 401, 404, 502):
+        frame_id = wait_for_frame(page)
+        with deployment.intercept_requests(status):
+            page.keyboard.press("1")
+            wait_until(lambda status=status: deployment.count_responses(f"PUT .* {status}\n") > 2)
+            expect(page.get_by_text("No connection, retrying")).to_be_visible()
+        wait_until(
+            lambda frame_id=frame_id: deployment.create_client().find_label(frame_id=frame_id)
+        )
+        expect(page.locator("#frame-id")).not_to_have_text(frame_id)
+    assert all(url.startswith(deployment.url) for url in requested_urls)
+    with deployment.intercept_requests(502):
+        page.reload()
+        expect(page.get_by_text("No connection, retrying")).to_be_visible()
+    with deployment.intercept_requests(302):
+        page.reload()
+        expect(page.get_by_role("heading")).to_have_text("Company sign-in")
+    page.goto(deployment.url)
+    label_frame(page, deployment)
+
+
+def test_operator_pages_and_openapi_keep_the_prefix(deployment, page):
+    open_page(
+        page, f"{deployment.url}/dashboard", deployment.read_service("north")["operator_token"]
+    )
+    page.get_by_role("link", name="Review", exact=True).click()
+    expect(page.get_by_role("heading", name="All labels")).to_be_visible()
+    assert page.url == f"{deployment.url}/review"
+    url = f"{deployment.url}/openapi.json"
+    document = urllib3.PoolManager(ca_certs=str(deployment.authority.root_file)).request("GET", url)
+    assert urljoin(url, document.json()["servers"][0]["url"]) == f"{deployment.url}/"
+
+
+def test_watcher_outlasts_the_pages_of_a_gateway(deployment, tmp_path):
+    token = deployment.create_client().add_account("camera", "camera")
+    options = ["--url", deployment.url, "--token", token, "--interval-seconds", 0.1]
+    options += ["--ca-file", deployment.authority.root_file]
+    log_file = tmp_path / "watch.log"
+    (tmp_path / "frames").mkdir()
+    with start_command(
+        *("ingest", tmp_path / "frames", "--watch", *options),
+        log_file=log_file,
+        env=deployment.environment,
+    ):
+        wait_until(lambda: "Watching" in log_file.read_text())
+        for seed, status in enumerate((200, 302, 401, 404, 502), 10):
+            pattern = f"POST /north/v1/frames.* {status}\n"
+            count = deployment.count_responses(pattern)
+            with deployment.intercept_requests(status):
+                write_frames(tmp_path / f"frames/{seed}.csv", 10 * seed, seed)
+                wait_until(lambda p=pattern, count=count: deployment.count_responses(p) > count)
+            wait_until(lambda seed=seed: f"{10 * seed} accepted" in log_file.read_text())
+
+
+def test_renewals_as_root_restart_no_node_and_leave_files_of_the_account(deployment):
+    pids, options = deployment.read_pids(), ["--directory", deployment.north.directory]
+    chain_file = deployment.install_certificate(days=3)
+    for arguments in ("certificates renew", "operator add operator --replace", "worker add"):
+        run_command(*arguments.split(), *options, umask=0o077)
+    for server in deployment.north.read_configs()[0].servers:
+        certificate = ssl.get_server_certificate(("::1", server.address.port))
+        assert chain_file.read_text().startswith(certificate)
+    assert "company's certificate expires" in run_command("status", *options).stdout
+    assert deployment.create_client("alliance").run_round()["state"] == "committed"
+    assert pids.items() <= deployment.read_pids().items()
+    assert {path.lstat().st_uid for path in deployment.north.directory.rglob("*")} == {SERVICE_ID}
+
+
+def test_page_fails_over_between_ipv6_addresses_and_through_the_proxy(deployment, page):
+    token = deployment.create_client().add_account("bob")
+    open_page(page, deployment.read_service("north")["urls"][0], token)
+    wait_for_frame(page)
+    pid = deployment.read_pids()["north-server-0"]
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        deployment.create_client(request_timeout_seconds=1).get_session()
+        label_frame(page, deployment)
+    finally:
+        os.kill(pid, signal.SIGCONT)
