@@ -2,6 +2,7 @@
 
 ca.pem             the organization's certificate authority, constrained to its hosts
 company/           the company's own certificate for the API ports, if installed
+worker-ca.pem      the authority of a site's workers, which the store does not trust (public)
 federation.toml    the federation file that the organization has accepted (public)
 client.json        the first operator token, for commands; no node reads it
 workers.toml       a site's workers, once they have changed
@@ -187,9 +188,13 @@ class Organization:
         `ca_file` is written last, because a new key in it makes every node restart.
         """
         authority = authority or self.load_authority()
+        worker_authority = authority.create_worker_authority()
+        if workers := [config for config in configs if config.role == Role.WORKER]:
+            write_file(workers[0].tls.worker_ca_file, worker_authority.encode_certificate())
         for config in configs:
+            issuer = worker_authority if config.role == Role.WORKER else authority
             hosts = LOOPBACK_NAMES if config.host in LOOPBACK_NAMES else [config.host]
-            identity = authority.issue_identity(config.name, config.role, hosts)
+            identity = issuer.issue_identity(config.name, config.role, hosts)
             write_file(config.tls.identity_file, identity, PRIVATE_MODE)
         nodes = [*configs, *map(read_node_config, self._list_config_files())]
         root = authority.constrain_names(node.host for node in nodes).encode_certificate()

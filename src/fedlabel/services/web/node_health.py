@@ -15,6 +15,7 @@ from fedlabel.core.federation import SECONDS_PER_DAY
 from fedlabel.services.web.metrics import create_gauge, create_labeled_gauge, create_time_gauge
 from fedlabel.storage.node.config import STORE_ROLES, Address, NodeConfig, Role
 from fedlabel.storage.node.tls import (
+    can_workers_open_store,
     create_api_client_context,
     create_internal_client_context,
     find_api_files,
@@ -148,4 +149,9 @@ def list_health_warnings(config: NodeConfig, nodes: list[NodeHealth]) -> Iterato
         yield (
             f"The company's certificate expires on {expiry_time:%Y-%m-%d}, and browsers and "
             "cameras will then fail. Install its successor with `fedlabel certificates install`."
+        )
+    if can_workers_open_store(config.tls):
+        yield (
+            "A worker's certificate from an earlier release opens the store. "
+            "Run `fedlabel certificates renew`."
         )
