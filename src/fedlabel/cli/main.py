@@ -17,7 +17,7 @@ COMMANDS = {
     "audit": ("audit:audit", "Recompute a site's privacy spend, or run a privacy audit."),
     "backup": ("backup:backup", "Copy a running site's store and frames to a directory."),
     "benchmark": ("benchmark:benchmark", "Time rounds on a local cluster."),
-    "certificates": ("organization:certificates", "Renew an organization's certificates."),
+    "certificates": ("organization:certificates", "Renew certificates, or install your own."),
     "camera": ("accounts:camera", "Add, remove or list accounts that only send frames."),
     "cluster": ("cluster:cluster", "Start or stop a whole federation on this machine."),
     "coordinator": ("organization:coordinator", "Set up the coordinating organization."),

@@ -1,4 +1,4 @@
-"""`fedlabel serve`. Its process runs for as long as the nodes, so it imports none of their code."""
+"""`fedlabel serve`. It imports no kernels, because it first chooses their cache directory."""
 
 import contextlib
 from pathlib import Path
