@@ -330,6 +330,10 @@ class Client:
     def list_accounts(self) -> list[JsonObject]:
         return list(self.iterate_items("/v1/accounts"))
 
+    def iterate_events(self, after: int = 0) -> Iterator[JsonObject]:
+        """Yield the security log's events whose `sequence` exceeds `after`, oldest first."""
+        return self.iterate_items("/v1/events", str(after))
+
     # Rounds, at the coordinator
 
     def start_round(self, *, scheduled: bool = False) -> JsonObject:
@@ -374,9 +378,9 @@ class Client:
     def set_rounds_paused(self, is_paused: bool) -> JsonObject:
         return self._call("PUT", "/v1/schedule", {"is_paused": is_paused})
 
-    def iterate_items(self, path: str) -> Iterator[JsonObject]:
+    def iterate_items(self, path: str, cursor: str = "") -> Iterator[JsonObject]:
         """Yield the items of a list endpoint, holding one page in memory at a time."""
-        page = self._call("GET", path)
+        page = self._call("GET", f"{path}?{urlencode({'cursor': cursor})}" if cursor else path)
         yield from page["items"]
         while page["next_cursor"] is not None:
             page = self._call("GET", f"{path}?{urlencode({'cursor': page['next_cursor']})}")

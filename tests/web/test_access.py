@@ -36,6 +36,7 @@ COMMON_ACCESS = {
     "GET /v1/session": READERS | EXPERT | CAMERA,
     "GET /v1/status": READERS,
     "GET /metrics": READERS,
+    "GET /v1/events": OPERATOR,
     "GET /v1/accounts": OPERATOR,
     "POST /v1/accounts": OPERATOR,
     "DELETE /v1/accounts/{name}": OPERATOR,

@@ -27,6 +27,7 @@ COMMANDS = {
     ),
     "demo": ("demo:demo", "Run a simulated week on nine local sites and write report.html."),
     "evaluate": ("inference:evaluate", "Measure a model on a labeled file."),
+    "events": ("events:list_events", "Print the security log of a site or of the coordinator."),
     "expert": ("accounts:expert", "Add, remove or list a site's experts."),
     "faults": ("faults:faults", "Inject faults into a local cluster and check its history."),
     "federation": ("federation:federation", "Create, edit, review or install the federation file."),

@@ -77,7 +77,7 @@ feature_names_option = click.option(
     help="The feature columns, in the order of the model's input. Files may have any order.",
 )
 
-organization_option = click.option(
+unrecorded_directory_option = click.option(
     "--directory",
     type=DIRECTORY,
     required=True,
@@ -85,6 +85,20 @@ organization_option = click.option(
     show_envvar=True,
     help="The organization's directory.",
 )
+
+
+def organization_option(command: Command) -> Command:
+    """Add `--directory`, and record each run of `command` in that organization's security log."""
+
+    @functools.wraps(command)
+    def run_command(**arguments: Any) -> None:
+        from fedlabel.cli.command_events import record_command  # It loads the certificate code.
+
+        with record_command(arguments):
+            command(**arguments)
+
+    return unrecorded_directory_option(run_command)
+
 
 image_directory_option = click.option(
     "--image-directory",

@@ -10,7 +10,11 @@ import click
 from msgspec.structs import replace
 
 from fedlabel.cli.federation import OPTIONAL_EXPOSURE
-from fedlabel.cli.options import image_directory_option, organization_option
+from fedlabel.cli.options import (
+    image_directory_option,
+    organization_option,
+    unrecorded_directory_option,
+)
 from fedlabel.cli.output import print_progress, print_result
 from fedlabel.core.federation import WEEKDAYS, CoordinatorSettings, Member, Shift, Weekday
 from fedlabel.learning.calendars import validate_new_calendar
@@ -186,7 +190,7 @@ def initialize_coordinator(
 
 
 @click.command()
-@organization_option
+@unrecorded_directory_option
 @click.option("--host", help="This machine, if the organization has several.")
 @click.option("--without-servers", is_flag=True, help="Run no server, for a restore or a rebuild.")
 def serve(directory: Path, host: str | None, without_servers: bool) -> None:

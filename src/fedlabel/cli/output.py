@@ -29,7 +29,9 @@ def print_progress(message: str) -> None:
 
 def print_result(document: object, text: str) -> None:
     """Print `document` (builtins, structs and paths) with `--json`, and else `text`."""
-    if click.get_current_context().meta.get("as_json"):
+    meta = click.get_current_context().meta
+    meta["result"] = document  # For the security log.
+    if meta.get("as_json"):
         text = msgspec.json.format(msgspec.json.encode(document, enc_hook=os.fspath)).decode()
     click.echo(text)
 

@@ -1,4 +1,4 @@
-"""Merges the models, the frame registry and the test file of two copies of a site store."""
+"""Merges the models, the frame registry, the security log and the test file of two site stores."""
 
 from collections.abc import Callable
 
@@ -15,8 +15,9 @@ from fedlabel.services.site.labels.assignments import read_units
 from fedlabel.services.worker.erased_units import list_erased_units
 from fedlabel.services.worker.frame_registry import REGISTRY_PREFIXES, VERSION_KEY
 from fedlabel.storage.store.interface import Item, Store, iterate_items
+from fedlabel.storage.store.security_log import SECURITY_LOG_PREFIX
 
-_MERGED_PREFIXES = "models/", *REGISTRY_PREFIXES
+_MERGED_PREFIXES = "models/", *REGISTRY_PREFIXES, SECURITY_LOG_PREFIX
 """Records that are valid with either copy's log. Of them, only approvals change."""
 _MODEL_ARRAY_PREFIX = "models/arrays/"
 

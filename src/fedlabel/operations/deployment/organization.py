@@ -4,6 +4,7 @@ ca.pem             the organization's certificate authority (public)
 worker-ca.pem      the authority of a site's workers, which the store does not trust (public)
 federation.toml    the federation file that the organization has accepted (public)
 client.json        the first operator token, for commands; no node reads it
+commands.jsonl     the commands that have run here, for the security log
 workers.toml       a site's workers, once they have changed
 private/           the authority's key; no node reads it
 nodes/NAME/        node.toml, identity.pem, data/ and, for a site server, masking.key

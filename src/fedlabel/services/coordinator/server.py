@@ -19,6 +19,7 @@ from fedlabel.services.protocol.transcript import RecordingLink
 from fedlabel.services.web.application import create_application, serve_application
 from fedlabel.services.web.common_api import CommonApi
 from fedlabel.services.web.concurrency import run_periodically
+from fedlabel.services.web.events import EventRecorder
 from fedlabel.services.web.fencing import FencedStore
 from fedlabel.services.web.model_list import ModelListApi
 from fedlabel.storage.node.clock import create_clock
@@ -68,8 +69,9 @@ class _Coordinator:
         api = CoordinatorApi(
             config, get_federation, rounds, models, self._driver, self._scheduler, self._link
         )
-        common_api = CommonApi(config, get_federation, store, self._check_dependencies)
-        self._accounts = common_api.accounts
+        events = EventRecorder(config, etcd_store)
+        common_api = CommonApi(config, get_federation, store, events, self._check_dependencies)
+        self._common_api = common_api
         self._application = create_application(
             config, "fedlabel coordinator", _PAGE_DIRECTORY, common_api, api, ModelListApi(models)
         )
@@ -82,7 +84,7 @@ class _Coordinator:
             serve_application(self._link.create_application(), link_address, link_tls_context),
             asyncio.TaskGroup() as tasks,
         ):
-            tasks.create_task(self._accounts.synchronize_copies())
+            tasks.create_task(self._common_api.run_maintenance())
             tasks.create_task(self._driver.serve())
             transfer = self._driver.transfer_versions
             tasks.create_task(run_periodically("relaying models", transfer, _TRANSFER_POLL_SECONDS))

@@ -38,6 +38,7 @@ from fedlabel.services.site.upload_process import UploadProcess
 from fedlabel.services.web.application import create_application, serve_application
 from fedlabel.services.web.common_api import CommonApi
 from fedlabel.services.web.concurrency import HandshakeLimiter, run_periodically
+from fedlabel.services.web.events import EventRecorder
 from fedlabel.services.web.fencing import FencedStore
 from fedlabel.services.web.model_list import ModelListApi
 from fedlabel.services.worker.client.pool_client import open_worker_pool
@@ -136,8 +137,14 @@ async def _serve_site(
 ) -> None:
     config, store = services.config, services.store
     check_dependencies = partial(services.check_readiness, etcd_store)
+    events = EventRecorder(config, etcd_store)
     common_api = CommonApi(
-        config, services.get_federation, store, check_dependencies, [store.exchange_accounts]
+        config,
+        services.get_federation,
+        store,
+        events,
+        check_dependencies,
+        [store.exchange_accounts],
     )
     apis = [*(api_class(services) for api_class in _API_CLASSES), ModelListApi(services.models)]
     application = create_application(config, "fedlabel site", _PAGE_DIRECTORY, common_api, *apis)
@@ -147,7 +154,7 @@ async def _serve_site(
         serve_application(application, config.listen_address, tls_context),
         asyncio.TaskGroup() as tasks,
     ):
-        tasks.create_task(common_api.accounts.synchronize_copies())
+        tasks.create_task(common_api.run_maintenance())
         tasks.create_task(services.uplink.maintain_links())
         tasks.create_task(services.pool.run_maintenance(store.verify_watermarks))
         tasks.create_task(services.queue.importer.run_recovery())

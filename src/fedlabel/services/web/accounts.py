@@ -82,6 +82,10 @@ class AccountRegistry:
         self._request_buckets[account.name].take_token()
         return account
 
+    def find_cached_account(self, token: str) -> Account | None:
+        """Return the account of `token` even if it has expired. It grants no access."""
+        return self._accounts_by_hash.get(hash_token(token))
+
     def _has_expired(self, account: Account) -> bool:
         return account.expires_at is not None and account.expires_at <= self._clock()
 

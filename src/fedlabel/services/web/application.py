@@ -13,6 +13,7 @@ from fedlabel.services.web.bodies import UploadSpool
 from fedlabel.services.web.common_api import CommonApi
 from fedlabel.services.web.dispatch import create_error_response, create_handler
 from fedlabel.services.web.endpoints import collect_endpoints
+from fedlabel.services.web.event_api import EventApi
 from fedlabel.services.web.fencing import RevisionHistory
 from fedlabel.services.web.metrics import REQUEST_SECONDS
 from fedlabel.services.web.openapi import create_openapi_document
@@ -109,13 +110,19 @@ def create_application(
     application = web.Application(
         middlewares=[_create_middleware(origins)], handler_args={"auto_decompress": False}
     )
-    endpoints = collect_endpoints(*apis, common_api)
+    endpoints = collect_endpoints(*apis, common_api, EventApi(common_api.events))
     spool, history = UploadSpool(config.data_directory / "uploads"), RevisionHistory()
     pauses = PauseDetector()
     application.cleanup_ctx.append(pauses.run_timer)
     for endpoint in endpoints:
         handler = create_handler(
-            endpoint, common_api.accounts, common_api.store, spool, history, pauses
+            endpoint,
+            common_api.accounts,
+            common_api.events,
+            common_api.store,
+            spool,
+            history,
+            pauses,
         )
         application.router.add_route(endpoint.route.method, endpoint.route.path, handler)
     document = msgspec.json.encode(create_openapi_document(title, endpoints))

@@ -1,5 +1,6 @@
 """The endpoints that site servers and coordinators both have."""
 
+import asyncio
 from collections.abc import Awaitable, Callable, Sequence
 from datetime import datetime
 from typing import Annotated
@@ -11,6 +12,7 @@ from fedlabel.services.web.accounts import Account, AccountRegistry, TableExchan
 from fedlabel.services.web.concurrency import CoalescedRead
 from fedlabel.services.web.documents import convert_time
 from fedlabel.services.web.endpoints import ANY_ACCOUNT, CAMERA, OPERATOR, PUBLIC, Page, endpoint
+from fedlabel.services.web.events import EventRecorder
 from fedlabel.services.web.fencing import get_request_fence
 from fedlabel.services.web.node_health import NodeHealth, list_node_warnings, probe_nodes
 from fedlabel.storage.node.accounts import AccountFile
@@ -71,6 +73,7 @@ class CommonApi:
         config: NodeConfig,
         get_federation: Callable[[], Federation],
         store: Store,
+        events: EventRecorder,
         check_dependencies: Callable[[], Awaitable[None]],
         account_copies: Sequence[TableExchange] = (),
     ) -> None:
@@ -86,8 +89,15 @@ class CommonApi:
         self._config = config
         self._get_federation = get_federation
         self.store = store
+        self.events = events
         self._check_dependencies = check_dependencies
         self._nodes = CoalescedRead(lambda: probe_nodes(config))
+
+    async def run_maintenance(self) -> None:
+        """Copy the accounts and write the security log, until cancelled."""
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self.accounts.synchronize_copies())
+            tasks.create_task(self.events.run_maintenance())
 
     @endpoint("GET", "/health", PUBLIC)
     async def check_health(self) -> Health:

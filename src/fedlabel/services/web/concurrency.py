@@ -21,22 +21,27 @@ logger = logging.getLogger(__name__)
 
 
 class TokenBucket:
-    """Allows `rate` events per second, with bursts of twice that many."""
+    """Allows `rate` events per second, with bursts of `burst_count`, or else twice `rate`."""
 
-    def __init__(self, rate: int, event_name: str) -> None:
+    def __init__(self, rate: float, event_name: str, burst_count: int | None = None) -> None:
         self._rate = rate
         self._event_name = event_name
-        self._token_count = float(rate * _BURST_SECONDS)
+        self._token_count = self._burst_count = float(burst_count or rate * _BURST_SECONDS)
         self._refill_time = time.monotonic()
 
-    def take_token(self) -> None:
+    def try_take_token(self) -> bool:
         now = time.monotonic()
         refill_count = (now - self._refill_time) * self._rate
-        self._token_count = min(self._token_count + refill_count, self._rate * _BURST_SECONDS)
+        self._token_count = min(self._token_count + refill_count, self._burst_count)
         self._refill_time = now
         if self._token_count < 1:
-            raise RateLimitError(f"more than {self._rate} {self._event_name} per second")
+            return False
         self._token_count -= 1
+        return True
+
+    def take_token(self) -> None:
+        if not self.try_take_token():
+            raise RateLimitError(f"more than {self._rate} {self._event_name} per second")
 
 
 class HandshakeLimiter:

@@ -24,18 +24,22 @@ from fedlabel.services.web.endpoints import (
     Route,
     WritePolicy,
 )
+from fedlabel.services.web.events import SIGN_IN, Caller, EventRecorder
 from fedlabel.services.web.fencing import RevisionHistory, WriteRequest, fence_request
 from fedlabel.services.web.pauses import PauseDetector
 from fedlabel.services.web.problems import (
     JSON_TYPE,
     PROBLEM_TYPE,
     REVISION_HEADER,
+    RateLimitError,
     StaleRevisionError,
     UnauthorizedError,
     create_problem,
     describe_error,
 )
+from fedlabel.storage.store.event_details import select_details, truncate_text
 from fedlabel.storage.store.interface import Store
+from fedlabel.storage.store.security_log import Details
 
 _ERROR_HEADERS = {
     401: {"WWW-Authenticate": "Bearer"},
@@ -45,21 +49,41 @@ _ERROR_HEADERS = {
 _LAST_DATA_AGES = struct.Struct("44xI4xI")
 """`tcpi_last_data_sent` and `tcpi_last_data_recv` of Linux's `struct tcp_info`, in milliseconds."""
 _MAX_KERNEL_TICK_SECONDS = 0.01
+_MAX_FORWARDED_LENGTH = 100
+"""The end of the header is kept, because each proxy appends to it."""
 
 
-async def _authorize_request(
-    request: web.Request, route: Route, accounts: AccountRegistry
+def _identify_caller(request: web.Request, account: Account | None) -> Caller:
+    forwarded_for = request.headers.get("X-Forwarded-For")
+    return Caller(
+        account.name if account else None,
+        account.role if account else None,
+        request.remote,
+        forwarded_for and truncate_text(forwarded_for[-_MAX_FORWARDED_LENGTH:]),
+    )
+
+
+async def _authenticate_request(
+    request: web.Request, accounts: AccountRegistry, events: EventRecorder
 ) -> Account:
     scheme, _, token = request.headers.get("Authorization", "").partition(" ")
-    if scheme.lower() != "bearer":
-        raise UnauthorizedError("send the header 'Authorization: Bearer TOKEN'")
-    account = await accounts.authenticate_token(token.strip())
+    try:
+        if scheme.lower() != "bearer":
+            raise UnauthorizedError("send the header 'Authorization: Bearer TOKEN'")
+        return await accounts.authenticate_token(token.strip())
+    except (UnauthorizedError, RateLimitError) as error:
+        account = accounts.find_cached_account(token.strip())
+        if account is None or isinstance(error, UnauthorizedError):
+            events.record_refusal(_identify_caller(request, account), SIGN_IN, error, {})
+        raise
+
+
+def _check_role(route: Route, account: Account) -> None:
     if account.role not in route.roles:
         raise ForbiddenError(
             f"{route.method} {route.path} needs the role {' or '.join(route.roles)}, "
             f"but {account.name!r} has the role {account.role}"
         )
-    return account
 
 
 def _convert_text(name: str, text: str, value_type: Any) -> Any:
@@ -92,6 +116,26 @@ def _parse_body(data: bytes, body_type: Any) -> object:
         return msgspec.json.decode(data, type=body_type)
     except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
         raise InvalidInputError(f"the JSON body is invalid: {error}") from error
+
+
+async def _parse_arguments(
+    request: web.Request, endpoint: Endpoint, account: Account | None
+) -> dict[str, Any]:
+    arguments = _parse_url_parameters(request, endpoint)
+    if endpoint.has_account:
+        arguments["account"] = account
+    if endpoint.body is not None:
+        data = await read_body(request, MAX_JSON_BYTES)
+        if data or endpoint.body.is_required:
+            arguments["body"] = _parse_body(data, endpoint.body.value_type)
+    return arguments
+
+
+def _count_content(result: object) -> Details:
+    if isinstance(result, Download):
+        return {"byte_count": len(result.content)}
+    items = getattr(result, "items", None)
+    return {"item_count": len(items)} if isinstance(items, list) else {}
 
 
 async def _call_handler(endpoint: Endpoint, arguments: dict[str, Any]) -> object:
@@ -164,47 +208,70 @@ def _describe_write(
 def create_handler(
     endpoint: Endpoint,
     accounts: AccountRegistry,
+    events: EventRecorder,
     store: Store,
     spool: UploadSpool,
     history: RevisionHistory,
     pauses: PauseDetector,
 ) -> Handler:
     """Return the aiohttp handler of `endpoint`. No body is read before authorization."""
-    route = endpoint.route
+    route, action = endpoint.route, endpoint.handler.__name__
+    route_details: Details = {"request": f"{route.method} {route.path}"}
 
     async def handle_request(request: web.Request) -> web.Response:
         pause_start = pauses.get_pause_start() if endpoint.max_upload_bytes else math.inf
         arrival_time = _read_arrival_time(request, pause_start)
-        account = await _authorize_request(request, route, accounts) if route.roles else None
-        arguments = _parse_url_parameters(request, endpoint)
-        if endpoint.has_account:
-            arguments["account"] = account
-        if endpoint.body is not None:
-            data = await read_body(request, MAX_JSON_BYTES)
-            if data or endpoint.body.is_required:
-                arguments["body"] = _parse_body(data, endpoint.body.value_type)
-        if account is None or route.write_policy is None:
-            return await call_endpoint(request, account, arguments)
+        account = await _authenticate_request(request, accounts, events) if route.roles else None
+        caller = _identify_caller(request, account)
+        try:
+            if account is None:
+                arguments = await _parse_arguments(request, endpoint, account)
+                return _create_response(await call_endpoint(request, account, arguments))
+            events.record_sign_in(caller, account)
+            _check_role(route, account)
+            return await serve_account(request, account, caller, arrival_time)
+        except ForbiddenError as error:
+            events.record_refusal(caller, action, error, route_details)
+            raise
+
+    async def serve_account(
+        request: web.Request, account: Account, caller: Caller, arrival_time: float
+    ) -> web.Response:
+        arguments = await _parse_arguments(request, endpoint, account)
+        is_recorded = account.role not in route.unrecorded_roles
+        if route.write_policy is None:
+            result = await call_endpoint(request, account, arguments)
+            if is_recorded and result is not None:
+                details = route_details | select_details(arguments) | _count_content(result)
+                await events.record_export(caller, action, details)
+            return _create_response(result)
         write = _describe_write(request, route, route.write_policy, account, arrival_time)
         async with fence_request(store, accounts, write, history) as fence:
-            response = await call_endpoint(request, account, arguments)
+            if is_recorded:
+                details = route_details | select_details(arguments, arguments.get("body"))
+                async with events.record_change(caller, action, details):
+                    result = await call_endpoint(request, account, arguments)
+                    details |= select_details(result)
+            else:
+                result = await call_endpoint(request, account, arguments)
+        response = _create_response(result)
         response.headers[REVISION_HEADER] = str(fence.revision)
         return response
 
     async def call_endpoint(
         request: web.Request, account: Account | None, arguments: dict[str, Any]
-    ) -> web.Response:
+    ) -> object:
         if endpoint.max_upload_bytes is not None:
             async with spool.receive_file(
                 request, endpoint.max_upload_bytes, admits_small=route.admits_small_uploads
             ) as upload:
-                return _create_response(await endpoint.handler(upload=upload, **arguments))
+                return await endpoint.handler(upload=upload, **arguments)
         if endpoint.max_content_bytes is not None:
             async with spool.receive_content(request, endpoint.max_content_bytes) as content:
-                return _create_response(await endpoint.handler(content=content, **arguments))
+                return await endpoint.handler(content=content, **arguments)
         is_expert = account is not None and account.role in EXPERT
         with spool.gate.prioritize_request() if is_expert else contextlib.nullcontext():
-            return _create_response(await _call_handler(endpoint, arguments))
+            return await _call_handler(endpoint, arguments)
 
     return handle_request
 

@@ -5,6 +5,8 @@ is the caller, `body` the JSON body, `upload: Annotated[SpooledBody, max_bytes]`
 `content: Annotated[bytes, max_bytes]` one that is never written to disk, and any other one a path
 or query parameter. A `Download` result is sent as is, `None` as 204, and any other result as JSON.
 A method that returns a whole list as one `Page` is paged by offset.
+
+Every call enters the security log under the method's name, except for `unrecorded_roles`.
 """
 
 import fnmatch
@@ -75,6 +77,7 @@ class Route(NamedTuple):
     download_type: str | None
     admits_small_uploads: bool
     write_policy: WritePolicy | None
+    unrecorded_roles: tuple[TokenRole, ...]
 
 
 class Parameter(NamedTuple):
@@ -113,13 +116,20 @@ def endpoint(
     *,
     admits_small_uploads: bool = False,
     write_policy: WritePolicy | None = _DEFAULT_WRITE_POLICY,
+    unrecorded_roles: tuple[TokenRole, ...] = (),
 ) -> Callable[[Handler], Handler]:
     """Declare a method as an endpoint. `download_type` is the media type of a `Download` result.
 
-    Every method but GET is fenced, unless `write_policy` is `None`.
+    Every method but GET is fenced, unless `write_policy` is `None`. The security log records a
+    fenced call as a change, and any other as an export. It omits the routine calls of
+    `unrecorded_roles`, and every GET that an observer may make, which returns no frame or label.
     """
+    if method == "GET" and "observer" in roles:
+        unrecorded_roles = roles
     policy = None if method == "GET" else write_policy
-    route = Route(method, path, roles, download_type, admits_small_uploads, policy)
+    route = Route(
+        method, path, roles, download_type, admits_small_uploads, policy, unrecorded_roles
+    )
 
     def attach_route(handler: Handler) -> Handler:
         handler.__dict__["route"] = route

@@ -46,6 +46,9 @@ def _describe_operation(endpoint: Endpoint, get_schema: _GetSchema) -> JsonObjec
         "summary": summary,
         "description": description,
         "security": [{role: []} for role in endpoint.route.roles],
+        "x-recorded-roles": [
+            role for role in endpoint.route.roles if role not in endpoint.route.unrecorded_roles
+        ],
         "parameters": [
             {
                 "name": name,

@@ -42,7 +42,7 @@ class ClaimApi(SiteApi):
         super().__init__(services)
         self._image_executor = ImageExecutor(_LOOKUP_THREAD_COUNT, _LOOKUP_TIMEOUT_SECONDS)
 
-    @endpoint("POST", "/v1/claims", EXPERT)
+    @endpoint("POST", "/v1/claims", EXPERT, unrecorded_roles=EXPERT)
     async def claim_assignment(self, account: Account, resume_only: bool = False) -> Claim | None:
         """Return the expert's open assignment, or else a new one, or 204 if there is none.
 
@@ -71,7 +71,7 @@ class ClaimApi(SiteApi):
             image_url,
         )
 
-    @endpoint("GET", "/v1/claims", OPERATOR)
+    @endpoint("GET", "/v1/claims", OPERATOR, unrecorded_roles=OPERATOR)
     async def list_claims(self) -> Page[OpenClaim]:
         """List the frames that experts have claimed and not answered, oldest first."""
         store = self._services.store

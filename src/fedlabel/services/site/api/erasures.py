@@ -60,7 +60,7 @@ class ErasureApi(SiteApi):
             await self._services.eraser.start_erasure(unit, account.name, now, check_test_frames)
         )
 
-    @endpoint("GET", "/v1/erasures/{erasure_id}", OPERATOR)
+    @endpoint("GET", "/v1/erasures/{erasure_id}", OPERATOR, unrecorded_roles=OPERATOR)
     async def get_erasure(self, erasure_id: ErasureId) -> ErasureItem:
         """Return an erasure. It is complete once its `stage` is `done`."""
         return await self._describe_erasure(

@@ -102,14 +102,24 @@ class ImageApi:
         self._store = services.store
         self._prefetch = CoalescedRead(self._prefetch_previews)
 
-    @endpoint("GET", "/v1/assignments/{assignment_id}/image", EXPERT + OPERATOR, "image/*")
+    @endpoint(
+        "GET",
+        "/v1/assignments/{assignment_id}/image",
+        EXPERT + OPERATOR,
+        "image/*",
+        unrecorded_roles=EXPERT,
+    )
     async def get_image(self, account: Account, assignment_id: AssignmentId) -> Download:
         """Return the image file of an assignment. An expert must have claimed it."""
         image_uri = await self._get_image_uri(account, assignment_id)
         return await self._executor.run_call(self._read_file, image_uri)
 
     @endpoint(
-        "GET", "/v1/assignments/{assignment_id}/preview", EXPERT + OPERATOR, "multipart/form-data"
+        "GET",
+        "/v1/assignments/{assignment_id}/preview",
+        EXPERT + OPERATOR,
+        "multipart/form-data",
+        unrecorded_roles=EXPERT,
     )
     async def get_preview(
         self, account: Account, assignment_id: AssignmentId, max_side: PixelCount = _PREVIEW_SIDE

@@ -71,7 +71,7 @@ class LabelApi:
         self._get_federation = services.get_federation
         self._list_label_classes = services.list_label_classes
 
-    @endpoint("PUT", "/v1/labels/{assignment_id}", EXPERT)
+    @endpoint("PUT", "/v1/labels/{assignment_id}", EXPERT, unrecorded_roles=EXPERT)
     async def save_label(
         self, account: Account, assignment_id: AssignmentId, body: LabelRequest
     ) -> AssignmentItem:

@@ -77,7 +77,7 @@ class ModelApi:
         self._models = services.models
         self._store = services.store
 
-    @endpoint("GET", "/v1/models/latest", OPERATOR + EXPERT)
+    @endpoint("GET", "/v1/models/latest", OPERATOR + EXPERT, unrecorded_roles=OPERATOR + EXPERT)
     async def get_latest_model(self) -> ModelVersion:
         """Return the alliance's latest version, never one older than any site has returned.
 
@@ -97,7 +97,7 @@ class ModelApi:
             )
         raise UnavailableError(f"model version {version} has not reached this site yet")
 
-    @endpoint("GET", "/v1/models/approved", OPERATOR + EXPERT)
+    @endpoint("GET", "/v1/models/approved", OPERATOR + EXPERT, unrecorded_roles=OPERATOR + EXPERT)
     async def get_approved_model(self) -> ApprovedVersion:
         """Return this site's production version, also while the site is cut off."""
         approval = await self._models.get_approval()
@@ -153,7 +153,7 @@ class ModelApi:
         metadata = await describe_classifier(services, version, classifier, review, profile)
         return Download(await asyncio.to_thread(export_classifier, classifier, metadata), ONNX_TYPE)
 
-    @endpoint("GET", "/v1/models/{version}", OPERATOR + EXPERT)
+    @endpoint("GET", "/v1/models/{version}", OPERATOR + EXPERT, unrecorded_roles=OPERATOR + EXPERT)
     async def get_model(self, version: Index) -> ModelVersion:
         """Return the rounds and sites that a version includes."""
         return describe_model(await self._models.get_lineage(version))

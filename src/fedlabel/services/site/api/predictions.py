@@ -72,7 +72,7 @@ class PredictionApi(SiteApi):
         self._small_executor = ThreadPoolExecutor(1, "predict")
         self._large_executor = ThreadPoolExecutor(1, "predict-large")
 
-    @endpoint("POST", "/v1/predictions", CAMERA, write_policy=None)
+    @endpoint("POST", "/v1/predictions", CAMERA, write_policy=None, unrecorded_roles=CAMERA)
     async def predict_groups(
         self, content: Annotated[bytes, MAX_FILE_BYTES], extractor: str = ""
     ) -> VerdictList:

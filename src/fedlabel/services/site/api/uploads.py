@@ -25,7 +25,14 @@ class UploadApi:
         self._verified_at = -math.inf
 
     # An upload overwrites nothing, and the upload process confirms the account in each commit.
-    @endpoint("POST", "/v1/frames", CAMERA, admits_small_uploads=True, write_policy=None)
+    @endpoint(
+        "POST",
+        "/v1/frames",
+        CAMERA,
+        admits_small_uploads=True,
+        write_policy=None,
+        unrecorded_roles=CAMERA,
+    )
     async def upload_frames(
         self,
         account: Account,
