@@ -79,7 +79,8 @@ def test_single_host_site_exposes_only_its_servers():
 )
 def test_mistake_is_refused_and_changes_no_file(line, expected_message):
     def read_files():
-        return {path: path.read_bytes() for path in Path().rglob("*.*")}
+        paths = set(Path().rglob("*.*")) - set(Path().glob("*/commands.jsonl"))  # It logs failures.
+        return {path: path.read_bytes() for path in paths}
 
     expected_files = read_files()
     with pytest.raises(InvalidInputError, match=expected_message):

@@ -5,6 +5,7 @@ company/           the company's own certificate for the API ports, if installed
 worker-ca.pem      the authority of a site's workers, which the store does not trust (public)
 federation.toml    the federation file that the organization has accepted (public)
 client.json        the first operator token, for commands; no node reads it
+commands.jsonl     the commands that have run here, for the security log
 workers.toml       a site's workers, once they have changed
 service.env        the environment of the systemd unit, which may hold passwords
 cache/             compiled kernels and etcd, if the account has no writable home
