@@ -117,7 +117,7 @@ def measure_outputs(dataset: Dataset, output_directory: Path) -> dict[str, float
         path = output_directory / "models" / f"{versions['version'][-1]}.onnx"
         probabilities = load_model(path)(features)
     precisions = dataset.compute_precisions(probabilities)
-    day_count = np.sum(np.arange(DAY_COUNT) % 7 < 5)
+    day_count = np.sum(np.arange(dataset.scenario["round_count"] // ROUNDS_PER_DAY) % 7 < 5)
     is_defect = dataset.get_labels(labels["frame_id"]) > 0
     measures = {
         "Macro AP": np.mean(precisions),

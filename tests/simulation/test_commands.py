@@ -106,6 +106,62 @@ def test_outage_delays_all_rounds_and_the_import_of_its_site(foreign_scenario, e
     assert labels.loc[IMPORTED_IDS, "first_model_version"].tolist() == [2] * 3
 
 
+@pytest.mark.parametrize("engine", ["cluster", "in-process"])
+def test_rounds_go_on_without_an_optional_site_after_its_wait(foreign_scenario, engine):
+    path, output = foreign_scenario / "scenario.json", foreign_scenario / "output"
+    document = json.loads(path.read_text())
+    document |= {"round_count": 8, "label_imports": [], "daily_label_budget": 1000}
+    small = [{"site": n, "name": f"Plant {n}", "expert_count": 0} for n in (8, 9, 10)]
+    document["sites"] += small
+    outages = [{"start_round": 1, "round_count": 4}, {"start_round": 6, "round_count": 9}]
+    document["sites"][0] |= {"max_wait_hours": 1, "outages": outages}
+    small[2] |= {"max_wait_hours": 0, "outages": [{"start_round": 0, "round_count": 8}]}
+    path.write_text(json.dumps(document))
+    summary = run_json_command("simulate", foreign_scenario, "--output", output, "--engine", engine)
+
+    assert summary["waiting_round_count"] == 2
+    versions = pd.read_parquet(output / "versions.parquet").set_index("round_index")["version"]
+    assert {0, 2, 5} <= set(versions.index) <= {0, 2, 3, 4, 5, 7}
+    assignments = pd.read_parquet(output / "assignments.parquet")
+    assert set(assignments.query("site == 3")["round_index"]) == {0, 5}
+    labels = pd.read_parquet(output / "labels.parquet").merge(assignments).query("site == 3")
+    assert set(labels.query("round_index == 0")["first_model_version"]) == {versions[5]}
+    assert labels.query("round_index == 5")["first_model_version"].isna().all()
+    names = {path.stem for path in (output / "site_models").iterdir()}
+    assert names == {f"Plant {n}" for n in (3, 5, 7, 8, 9)}
+    assert "2 lost to outages" in (output / "report.html").read_text("utf-8")
+
+
+@pytest.mark.parametrize(
+    ("fields", "message"),
+    [
+        ({"max_wait_hours": 6}, "must be required"),
+        ({"max_wait_hours": -1}, "max_wait_hours must be between 0 and 720"),
+        ({"outages": [{"start_round": 1}]}, "`round_count` - at `$.sites[0].outages[0]`"),
+    ],
+)
+def test_invalid_wait_or_outage_is_refused(foreign_scenario, fields, message):
+    path, output = foreign_scenario / "scenario.json", foreign_scenario / "output"
+    document = json.loads(path.read_text())
+    document["sites"][0] |= fields
+    path.write_text(json.dumps(document))
+    result = run_command("simulate", foreign_scenario, "--output", output, expected_status=1)
+    assert message in result.stderr
+    assert not output.exists()
+
+
+def test_generated_scenario_has_optional_sites_and_outages(tmp_path):
+    sizes = ("--units", 3000, "--test-units", 1000, "--feature-count", 8, "--rounds", 1440)
+    run_command(
+        "scenario", "generate", tmp_path, *sizes, "--max-wait-hours", 6, "--monthly-outages", 5
+    )
+    sites = json.loads((tmp_path / "scenario.json").read_text())["sites"]
+    assert [site.get("max_wait_hours") for site in sites] == [None] * 4 + [6] * 5
+    durations = [outage["round_count"] for site in sites for outage in site.get("outages", [])]
+    assert 25 < len(durations) < 65
+    assert 4 <= min(durations) < max(durations) <= 192
+
+
 @pytest.mark.parametrize("fields", [{}, {"admission_hours": 2}])
 def test_morning_upload_is_picked_that_day_only_with_admission_hours(foreign_scenario, fields):
     path, output = foreign_scenario / "scenario.json", foreign_scenario / "output"

@@ -16,7 +16,7 @@ from fedlabel.cli.options import (
 )
 from fedlabel.cli.output import print_progress, print_result
 from fedlabel.cli.rows import print_ignored_columns
-from fedlabel.core.federation import MAX_CLASS_COUNT, MAX_FEATURE_COUNT
+from fedlabel.core.federation import MAX_CLASS_COUNT, MAX_FEATURE_COUNT, MAX_WAIT_HOURS
 from fedlabel.tools.simulation.from_table import (
     DEFAULT_TEST_FRACTION,
     load_labeled_table,
@@ -30,6 +30,8 @@ from fedlabel.tools.simulation.synthetic import SyntheticSettings, generate_scen
 _FRACTION = FiniteFloatRange(0, 1)
 _OPEN_FRACTION = FiniteFloatRange(0, 1, min_open=True, max_open=True)
 _UNIT_COUNT = click.IntRange(100, 10_000_000)
+_WAIT_HOURS = FiniteFloatRange(0, MAX_WAIT_HOURS)
+_REQUIRED_COUNT = click.IntRange(AllianceSettings.required_site_count)
 
 _ALLIANCE_OPTIONS: OptionTable = {
     "--sites": ("site_count", SITE_COUNT, "Number of sites."),
@@ -42,6 +44,9 @@ _ALLIANCE_OPTIONS: OptionTable = {
     "--time-zones": ("time_zones", bool, "Give each site one shift, at different hours."),
     "--profile": ("profile", click.Choice(list(PROFILES)), "Sets teams, shifts and daily limits."),
     "--absences": ("has_absences", bool, "Add sickness, leave, holidays and forgotten frames."),
+    "--monthly-outages": ("monthly_outage_count", FiniteFloatRange(0, 100), "Mean of each site."),
+    "--max-wait-hours": ("max_wait_hours", _WAIT_HOURS, "Make the smaller sites optional."),
+    "--required-sites": ("required_site_count", _REQUIRED_COUNT, "The sites that stay required."),
     "--seed": ("seed", SEED, "Random seed."),
 }
 _SYNTHETIC_OPTIONS: OptionTable = {

@@ -144,6 +144,8 @@ def print_summary(summary: Summary) -> None:
         f"{summary.label_count:,} labeled, {summary.full_weight_label_count:,} at full weight",
         *describe_quality(summary),
     ]
+    if summary.waiting_round_count:
+        lines.append(f"{summary.waiting_round_count:,} rounds were lost to waits for outages")
     if not summary.trained_label_count:
         lines.append("The run ended during its first batch: a trained model needs more --rounds")
     print_result(summary, "\n".join([*lines, f"Report: {summary.report}"]))

@@ -19,7 +19,7 @@ MIN_SITE_COUNT = 3
 MAX_SITE_COUNT = 128
 MAX_FEATURE_COUNT = 4096
 MAX_CLASS_COUNT = 64
-_MAX_WAIT_HOURS = 720
+MAX_WAIT_HOURS = 720
 FIXED_SETTINGS = ("feature_count", "learner", "allocation", "privacy")
 
 AdmissionHours: TypeAlias = Literal[1, 2, 3, 4, 6, 8, 12] | msgspec.UnsetType
@@ -85,7 +85,7 @@ class Member(_Settings, frozen=True):
     """Makes the site optional: the alliance waits this long for it, and its defects can show."""
 
     def __post_init__(self) -> None:
-        _check_range("max_wait_hours", self.max_wait_hours or 0, 0, _MAX_WAIT_HOURS)
+        _check_range("max_wait_hours", self.max_wait_hours or 0, 0, MAX_WAIT_HOURS)
         _check_range("expert_count", self.expert_count, 0, 100_000)
         _check_range("daily_label_capacity", self.daily_label_capacity or 0, 0, 1e9)
         if self.hourly_label_capacity is not None:

@@ -10,6 +10,7 @@ from pathlib import Path
 import msgspec
 
 from fedlabel.operations.cluster.local import ClusterSpec, LocalCluster, SiteSpec
+from fedlabel.operations.cluster.readiness import wait_for_servers
 from fedlabel.services.site.rounds.reports import PrivacyReport
 from fedlabel.storage.node.clock import ClockSetting, write_clock_file
 from fedlabel.storage.node.config import Role
@@ -75,9 +76,6 @@ class _SiteHandle:
     def get_privacy(self) -> PrivacyReport:
         return msgspec.convert(self._operator.get_privacy(), PrivacyReport)
 
-    def get_latest_version(self) -> int:
-        return int(self._operator.get_model()["version"])
-
     def download_model(self, version: int, with_threshold: bool = False) -> bytes:
         return self._operator.download_model(version, with_threshold=with_threshold)
 
@@ -101,6 +99,8 @@ class ClusterEngine:
         names = self._cluster.find_nodes(Role.SITE_SERVER, self._site_names[site_index])
         if is_reachable:
             self._cluster.start(names)
+            # The next round would omit an optional site that has not connected yet.
+            wait_for_servers([self._cluster.configs[name] for name in names])
         else:
             self._cluster.stop(names)
 

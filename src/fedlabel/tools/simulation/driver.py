@@ -2,7 +2,8 @@
 
 import functools
 import time
-from collections.abc import Callable
+from collections import defaultdict
+from collections.abc import Callable, Iterable
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -17,14 +18,22 @@ from fedlabel.storage.tables.source import name_file_in_errors
 from fedlabel.tools.simulation.engine import Engine, RoundRow, SimulationOptions
 from fedlabel.tools.simulation.experts import LabelOracle
 from fedlabel.tools.simulation.in_process_engine import create_federation
+from fedlabel.tools.simulation.outages import OutageWait
 from fedlabel.tools.simulation.result import (
     MODEL_DIRECTORY_NAME,
     SimulationResult,
     SiteResult,
     write_tables,
 )
-from fedlabel.tools.simulation.scenario import Truth, load_scenario
+from fedlabel.tools.simulation.scenario import Arrival, Truth, load_scenario
 from fedlabel.tools.simulation.staff import SiteStaff
+
+
+def _index_arrivals(arrivals: Iterable[Arrival]) -> defaultdict[int, list[Arrival]]:
+    by_site = defaultdict(list)
+    for arrival in arrivals:
+        by_site[arrival.site].append(arrival)
+    return by_site
 
 
 class Simulation:
@@ -48,22 +57,32 @@ class Simulation:
         self._federation = create_federation(scenario, options)
         self._has_open_batch = False
         self._is_reachable = [True] * len(scenario.sites)
+        self._wait = OutageWait(scenario)
+        self._waiting_round_count = 0
+        self._outage_start_rounds = {
+            outage.start_round for site in scenario.sites for outage in site.outages
+        }
+        self._required_indexes = [
+            index for index, site in enumerate(scenario.sites) if site.max_wait_hours is None
+        ]
+        self._arrivals = _index_arrivals(scenario.arrival_schedule)
+        self._imports = _index_arrivals(scenario.label_imports)
         self._next_arrival_rounds = [0] * len(scenario.sites)
         self.label_count = 0
 
     def run_rounds(self, engine: Engine, on_round: Callable[[int], None] = lambda _: None) -> None:
-        """Run all rounds. `on_round` gets each round's index after its labeling period.
-
-        No round can open without a required site, so the next one follows the end of an outage.
-        """
+        """Run all rounds. `on_round` gets each round's index after its labeling period."""
         for round_index in range(self.round_count):
-            engine.set_time(self.scenario.get_round_time(round_index))
+            engine.set_time(round_time := self.scenario.get_round_time(round_index))
             is_reachable = [site.is_reachable(round_index) for site in self.scenario.sites]
             self._set_reachable_sites(engine, is_reachable)
             engine.map_sites(functools.partial(self._upload_arrivals, engine, round_index))
             summary = RoundRow(model_version=None, releases_picks=False)
-            if all(is_reachable) and not self._is_round_skipped(engine, round_index):
+            if self._wait.is_waiting(is_reachable, round_time):
+                self._waiting_round_count += 1
+            elif not self._is_round_skipped(engine, round_index):
                 summary = self._run_round(engine, round_index)
+                self._wait.record_round(is_reachable, round_time)
             label_frames = functools.partial(self._label_frames, engine, round_index, summary)
             self.label_count += sum(engine.map_sites(label_frames))
             on_round(round_index)
@@ -87,14 +106,17 @@ class Simulation:
         return summary
 
     def _is_round_skipped(self, engine: Engine, round_index: int) -> bool:
-        """The rounds before and after 00:00 UTC always run, since a gap there is a clock jump."""
-        if not self.options.skips_idle_rounds:
+        """The rounds before and after 00:00 UTC always run, since a gap there is a clock jump.
+
+        So does the one before an outage, because the wait for the site counts from it.
+        """
+        if not self.options.skips_idle_rounds or round_index + 1 in self._outage_start_rounds:
             return False
         times = [int(self.scenario.get_round_time(round_index + step)) for step in (-1, 0, 1)]
         if not self._version_rounds or times[0] // SECONDS_PER_DAY != times[2] // SECONDS_PER_DAY:
             return False
         if self._has_open_batch:
-            return any(site.count_slots() for site in reversed(engine.sites))
+            return any(engine.sites[index].count_slots() for index in self._required_indexes[::-1])
         return not any(is_anyone_working(self._federation, item) for item in times[:2])
 
     def save_result(self, engine: Engine, output_directory: Path) -> SimulationResult:
@@ -106,10 +128,11 @@ class Simulation:
             engine.map_sites(functools.partial(self._collect_site, engine)),
             self.round_count,
             self._round_seconds,
-            engine.sites[0].get_latest_version() if self._version_rounds else 0,
+            self._waiting_round_count,
+            max(self._version_rounds, default=0),
             self._version_rounds,
         )
-        busiest = max(range(len(engine.sites)), key=lambda index: len(result.sites[index].labels))
+        busiest = max(self._required_indexes, key=lambda index: len(result.sites[index].labels))
         download_model, last = engine.sites[busiest].download_model, result.version_count
         for stale_path in output_directory.glob(f"{MODEL_DIRECTORY_NAME}/*.onnx"):
             if stale_path.stem.isdigit():
@@ -118,12 +141,17 @@ class Simulation:
             content = download_model(version, with_threshold=version == last)
             self._write_model(result.get_model_path(version), content)
         if last:
-            contents = engine.map_sites(lambda index: engine.sites[index].download_site_model())
-            for site, content in zip(self.scenario.sites, contents, strict=True):
-                name = f"{site.name}.onnx".replace("/", "%2F")
-                self._write_model(output_directory / "site_models" / name, content)
+            engine.map_sites(functools.partial(self._write_site_model, engine, output_directory))
         write_tables(result, self._truth.id_type)
         return result
+
+    def _write_site_model(self, engine: Engine, output_directory: Path, site_index: int) -> None:
+        """An optional site that took part in no round since the first version has no model."""
+        site, first_round = self.scenario.sites[site_index], self._version_rounds[1]
+        if any(site.is_reachable(index) for index in self._round_indexes if index >= first_round):
+            name = f"{site.name}.onnx".replace("/", "%2F")
+            content = engine.sites[site_index].download_site_model()
+            self._write_model(output_directory / "site_models" / name, content)
 
     def _write_model(self, path: Path, content: bytes) -> None:
         path.parent.mkdir(parents=True, exist_ok=True)
@@ -136,16 +164,16 @@ class Simulation:
         due_rounds = range(self._next_arrival_rounds[site_index], round_index + 1)
         self._next_arrival_rounds[site_index] = due_rounds.stop
         site_number = self.scenario.sites[site_index].site
-        for arrival in self.scenario.arrival_schedule:
-            if arrival.round_index in due_rounds and arrival.site == site_number:
+        for arrival in self._arrivals[site_number]:
+            if arrival.round_index in due_rounds:
                 with name_file_in_errors(self._directory / arrival.path) as path:
                     result = engine.sites[site_index].upload_frames(path)
                     if result.rejections and not result.accepted_count + result.duplicate_count:
                         reason = result.rejections[0].reason
                         raise InvalidInputError(f"every row is invalid; the first: {reason}")
                 self._ingestion[site_index] += result
-        for arrival in self.scenario.label_imports:
-            if arrival.round_index in due_rounds and arrival.site == site_number:
+        for arrival in self._imports[site_number]:
+            if arrival.round_index in due_rounds:
                 with name_file_in_errors(self._directory / arrival.path) as path:
                     engine.sites[site_index].import_labels(path)
 

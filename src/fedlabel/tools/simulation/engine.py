@@ -100,9 +100,6 @@ class SiteHandle(Protocol):
 
     def get_privacy(self) -> PrivacyReport: ...
 
-    def get_latest_version(self) -> int:
-        """Return the latest version. Versions count from 1."""
-
     def download_model(self, version: int, with_threshold: bool = False) -> bytes:
         """Return `version` in ONNX format."""
 
@@ -120,7 +117,7 @@ class Engine(Protocol):
         """Stop or start the servers of a site. Its store and its workers keep running."""
 
     def run_round(self) -> RoundRow:
-        """Run the scheduled round of the current time, until every site has applied its end."""
+        """Run the scheduled round of the current time, until its sites have applied its end."""
 
     def map_sites(self, function: Callable[[int], T]) -> list[T]:
         """Call `function` with each site index, concurrently if the engine supports it."""

@@ -7,6 +7,7 @@ from fedlabel.core.federation import Federation
 from fedlabel.core.masks import MaskingKey
 from fedlabel.core.messages import Reply, Request, SiteLink
 from fedlabel.core.noise import NoiseSource
+from fedlabel.errors import UnavailableError
 from fedlabel.services.coordinator.driver import RoundDriver
 from fedlabel.services.coordinator.rounds import RoundRegistry, RoundSummary
 from fedlabel.services.protocol.models import ModelRegistry
@@ -88,7 +89,9 @@ class InProcessAlliance:
 
     async def call(self, site_name: str, request: Request) -> Reply:
         """Implement `SiteLink`."""
-        return await self.sites[site_name].participant.handle(request)
+        if not (site := self.sites[site_name]).is_running:
+            raise UnavailableError(f"the servers of site {site_name!r} are stopped")
+        return await site.participant.handle(request)
 
     async def set_time(self, time: float) -> None:
         """Unlike assigning `time`, this lets the sites observe a new admission period at once."""
@@ -103,5 +106,6 @@ class InProcessAlliance:
         started = await self.rounds.start_round(tick if is_scheduled else None)
         await self.driver.run_round()
         for site in self.sites.values():
-            await site.participant.follow_log()
+            if site.is_running:
+                await site.participant.follow_log()
         return await self.rounds.get_round(started.round_index)

@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+from collections import Counter
 from collections.abc import Callable, Coroutine, Iterator
 from contextlib import contextmanager
 from datetime import date, timedelta
@@ -42,6 +43,7 @@ from fedlabel.tools.simulation.in_process import (
 from fedlabel.tools.simulation.scenario import Scenario
 
 _MAX_ASSIGNMENT_COUNT = 10**9
+_MAX_UNREACHABLE_CALL_COUNT = 50
 
 
 def create_federation(scenario: Scenario, options: SimulationOptions) -> Federation:
@@ -57,9 +59,17 @@ def create_federation(scenario: Scenario, options: SimulationOptions) -> Federat
 class _FailFastAlliance(InProcessAlliance):
     """Nothing is transient in one process, so the driver would retry a failed request forever."""
 
+    def __init__(self, federation: Federation, time: float, seed: int) -> None:
+        super().__init__(federation, time, seed)
+        self.unreachable_call_counts = Counter[str]()
+        """In the current round."""
+
     async def call(self, site_name: str, request: Request) -> Reply:
+        self.unreachable_call_counts[site_name] += not self.sites[site_name].is_running
+        if self.unreachable_call_counts[site_name] > _MAX_UNREACHABLE_CALL_COUNT:
+            raise FedlabelError(f"the round waits for site {site_name!r} beyond its max_wait_hours")
         reply = await super().call(site_name, request)
-        if reply.status != "ok":
+        if reply.status not in ("ok", "behind"):
             raise FedlabelError(f"site {site_name!r} replied with status {reply.status!r}")
         return reply
 
@@ -170,6 +180,7 @@ class InProcessEngine:
             site.participant = site.create_participant()
 
     def run_round(self) -> RoundRow:
+        self.alliance.unreachable_call_counts.clear()
         summary = self._runner.run(self.alliance.run_round())
         if summary.state == "aborted":
             raise FedlabelError(summary.note)

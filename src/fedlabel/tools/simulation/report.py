@@ -26,6 +26,8 @@ class Summary(msgspec.Struct, frozen=True):
     report: Path
     frame_count: int
     round_count: int
+    waiting_round_count: int
+    """The rounds that were lost to waits for a site's servers."""
     model_version: int
     assignment_count: int
     repeated_assignment_count: int
@@ -101,6 +103,7 @@ def _create_summary(
         report=result.output_directory / REPORT_FILE_NAME,
         frame_count=sum(site.ingestion.accepted_count for site in result.sites),
         round_count=result.round_count,
+        waiting_round_count=result.waiting_round_count,
         model_version=result.version_count,
         assignment_count=len(frame_ids),
         repeated_assignment_count=len(frame_ids) - len(set(frame_ids)),
@@ -110,7 +113,7 @@ def _create_summary(
         full_weight_label_count=len(result.full_weight_labels),
         trained_label_count=sum(row.first_model_version is not None for row in result.labels),
         epsilon_spent=max(site.privacy.epsilon_spent for site in result.sites),
-        median_round_seconds=statistics.median(result.round_seconds),
+        median_round_seconds=statistics.median(result.round_seconds or [0.0]),
         macro_average_precision=_replace_nan(final.macro_average_precision) if final else None,
         worst_average_precision=_replace_nan(final.worst_average_precision) if final else None,
         class_average_precision=dict(zip(classes, map(_replace_nan, precisions), strict=False)),

@@ -37,6 +37,8 @@ class SimulationResult:
     round_count: int
     round_seconds: list[float]
     """The duration of each round that was not skipped."""
+    waiting_round_count: int
+    """The rounds that did not run, because an earlier one waited for a site's servers."""
     version_count: int
     version_rounds: dict[int, int]
     """The index of the round that published each version."""

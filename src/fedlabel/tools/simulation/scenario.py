@@ -76,6 +76,8 @@ class ScenarioSite(msgspec.Struct, frozen=True, omit_defaults=True):
     absences: tuple[Absence, ...] = ()
     forgotten_frames: tuple[ForgottenFrame, ...] = ()
     outages: tuple[Outage, ...] = ()
+    max_wait_hours: float | None = None
+    """Makes the site optional."""
     declares_calendar: bool = True
     """If false, the federation knows only `expert_count`."""
     monthly_frame_count: _PositiveCount | None = None
@@ -89,6 +91,9 @@ class ScenarioSite(msgspec.Struct, frozen=True, omit_defaults=True):
         return not any(
             0 <= round_index - outage.start_round < outage.round_count for outage in self.outages
         )
+
+    def count_outage_rounds(self, round_count: int) -> int:
+        return round_count - sum(map(self.is_reachable, range(round_count)))
 
 
 class Arrival(msgspec.Struct, frozen=True):
@@ -131,6 +136,8 @@ class Scenario(msgspec.Struct, frozen=True, kw_only=True):
     def declare_member(self, site: ScenarioSite, masking_key: str = "") -> Member:
         """Return what the federation file says about `site`."""
         member = Member(site.name, masking_key, expert_count=site.expert_count)
+        if site.max_wait_hours is not None:
+            member = replace(member, max_wait_hours=site.max_wait_hours)
         if not site.declares_calendar:
             return member
         shifts = site.shifts or [ScenarioShift(0.0, 24.0, site.expert_count)]

@@ -11,8 +11,10 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
+from fedlabel.core.federation import DEFAULT_PRIVACY
 from fedlabel.errors import InvalidInputError
 from fedlabel.tools.simulation.absences import add_ordinary_absences
+from fedlabel.tools.simulation.outages import add_outages
 from fedlabel.tools.simulation.profiles import apply_profile
 from fedlabel.tools.simulation.scenario import (
     SCENARIO_FILE_NAME,
@@ -47,6 +49,11 @@ class AllianceSettings:
     profile: str | None = None
     """A name in `PROFILES`. It replaces the teams, their shifts and their daily limit."""
     has_absences: bool = False
+    monthly_outage_count: float = 0.0
+    """The mean for each site's servers."""
+    max_wait_hours: float | None = None
+    """Makes all sites optional, apart from the first `required_site_count`."""
+    required_site_count: int = DEFAULT_PRIVACY.max_colluder_count + 2
     initial_fraction: float = 0.6
     """The fraction of the units that arrive before the first round."""
     arrival_interval: int = 8
@@ -106,6 +113,7 @@ def write_scenario(
         scenario = apply_profile(scenario, settings.profile)
     if settings.has_absences:
         scenario = add_ordinary_absences(scenario, settings.seed)
+    scenario = add_outages(scenario, settings.monthly_outage_count, settings.seed)
     (directory / SCENARIO_FILE_NAME).write_bytes(msgspec.json.format(msgspec.json.encode(scenario)))
     return scenario
 
@@ -133,6 +141,11 @@ def _create_sites(settings: AllianceSettings) -> tuple[ScenarioSite, ...]:
         raise InvalidInputError(
             f"{settings.site_count} sites need as many experts, not {settings.expert_count}"
         )
+    if settings.max_wait_hours is not None and settings.site_count <= settings.required_site_count:
+        raise InvalidInputError(
+            f"max_wait_hours needs more than the {settings.required_site_count} required sites, "
+            f"not {settings.site_count}"
+        )
     # Each site gets the same number of experts in each of its shifts, if there are enough.
     has_three_shifts = settings.expert_count >= _SHIFTS_PER_DAY * settings.site_count
     shift_count = _SHIFTS_PER_DAY if has_three_shifts and not settings.time_zones else 1
@@ -147,7 +160,9 @@ def _create_sites(settings: AllianceSettings) -> tuple[ScenarioSite, ...]:
         if settings.time_zones:
             start_hours = [(site * _SHIFT_HOURS + site // _SHIFTS_PER_DAY * 2) % 24]
         shifts = tuple(ScenarioShift(hour, _SHIFT_HOURS, shift_size) for hour in start_hours)
-        sites.append(ScenarioSite(site, f"site_{site}", shift_size * shift_count, shifts))
+        hours = settings.max_wait_hours if site >= settings.required_site_count else None
+        team_size = shift_size * shift_count
+        sites.append(ScenarioSite(site, f"site_{site}", team_size, shifts, max_wait_hours=hours))
     return tuple(sites)
 
 
