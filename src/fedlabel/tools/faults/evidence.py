@@ -10,6 +10,7 @@ from fedlabel.core import codec
 from fedlabel.core.accounts import ReducedWeights
 from fedlabel.core.entries import Commit, Entry
 from fedlabel.core.ledger import Draw
+from fedlabel.core.lineage import Lineage
 from fedlabel.core.mechanisms.draw import DrawQuery
 from fedlabel.core.messages import Proposal
 from fedlabel.core.state import PublicState, apply_action, apply_results
@@ -44,6 +45,17 @@ class Transition(NamedTuple):
     @property
     def site_names(self) -> tuple[str, ...]:
         return self.after.get_federation().site_names
+
+    @property
+    def absent_sites(self) -> tuple[str, ...]:
+        """The optional sites that this entry omits, if it opens a round."""
+        return self.entry.opening.absent_sites if self.entry.opening else ()
+
+    @property
+    def omitted_sites(self) -> tuple[str, ...]:
+        """Adds the sites that were suspended while they were unreachable."""
+        file = self.after.federation_file
+        return self.absent_sites + ((file and file.unreachable_sites) or ())
 
     @property
     def published_version(self) -> int | None:
@@ -90,6 +102,7 @@ class Generation:
 class SiteEvidence:
     generations: list[Generation] = field(default_factory=lambda: [Generation()])
     classifier_digests: dict[int, set[bytes]] = field(default_factory=dict)
+    lineages: set[Lineage] = field(default_factory=set)
     is_evicted: bool = False
     _next_index: int = 0
     """Of the first unread record in the store's current log."""
@@ -123,6 +136,13 @@ class SiteEvidence:
 
     def list_entry_records(self) -> list[EntryRecord]:
         return [record for record in self.iterate_records() if isinstance(record, EntryRecord)]
+
+    def count_entries(self) -> int:
+        """Return the length of the longest public log that the site has held."""
+        snapshots = (item for item in self.iterate_records() if isinstance(item, SnapshotRecord))
+        counts = [item.public_state.next_index for item in snapshots]
+        counts += (item.proposal.entry.index + 1 for item in self.list_entry_records())
+        return max(counts, default=0)
 
     def list_stored_draws(self) -> list[Draw]:
         """Include those of aborted and of open rounds."""
@@ -162,6 +182,7 @@ class SiteEvidence:
         for lineage in await models.list_lineages(await models.get_latest_version() or 0):
             digest = codec.compute_digest(await models.get_classifier(lineage.version))
             self.classifier_digests.setdefault(lineage.version, set()).add(digest)
+            self.lineages.add(lineage)
 
     async def start_generation(self, store: Store) -> None:
         """Call after the store's content was replaced, and before a server starts."""
@@ -195,17 +216,31 @@ class Evidence:
         return transitions
 
     def list_received(self, name: str) -> list[Transition]:
-        """Leave out the entries that the site skipped by a snapshot, an absence or an eviction."""
-        site = self.sites[name]
-        snapshots = [item for item in site.iterate_records() if isinstance(item, SnapshotRecord)]
-        first_index = max((item.public_state.next_index for item in snapshots), default=0)
+        """Return the entries of the site's rounds that it has applied, or should have.
+
+        A restore may skip entries. So may a site that never returns, if no round waits for it.
+        """
+        site, first_index, is_restored = self.sites[name], 0, False
+        for record in site.iterate_records():
+            if is_restored and isinstance(record, SnapshotRecord):
+                first_index, is_restored = record.public_state.next_index, False
+            is_restored |= isinstance(record, RestoreRecord)
         indexes = {record.proposal.entry.index for record in site.list_entry_records()}
-        indexes.update(() if site.is_evicted else range(first_index, len(self.transitions)))
-        return [
-            item
-            for item in self.transitions
-            if item.entry.index in indexes and name in item.site_names
-        ]
+        steps = [item for item in self.transitions if name in item.site_names]
+        is_optional = steps and steps[-1].after.get_federation().get_member(name).is_optional
+        may_be_away = is_optional or name in self.transitions[-1].omitted_sites or site.is_evicted
+        end_index = site.count_entries() if may_be_away else len(self.transitions)
+        indexes.update(range(first_index, end_index))
+        return [item for item in steps if item.entry.index in indexes]
+
+    def list_due_publications(self, name: str) -> list[Transition]:
+        """Leave out those from an omission of the site until it is in a round again."""
+        publications, is_omitted = [], False
+        for item in self.transitions:
+            is_omitted = name not in item.site_names and (is_omitted or name in item.omitted_sites)
+            if item.published_version and not is_omitted:
+                publications.append(item)
+        return publications
 
     def list_draws(self, name: str) -> list[CommittedDraw]:
         """Return the draws with which the site answered a round that was then committed."""

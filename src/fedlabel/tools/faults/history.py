@@ -14,6 +14,7 @@ from typing import Any, Literal, TypeVar
 import msgspec
 import numpy as np
 
+from fedlabel.core.federation import Federation
 from fedlabel.errors import FormatError
 
 
@@ -143,6 +144,16 @@ class RosterChange(Event, frozen=True):
     """Operators installed a federation of `sites`. The initial one is recorded too."""
 
     sites: tuple[str, ...]
+    wait_seconds: tuple[tuple[str, int], ...] = ()
+    """The name and the wait of each optional site."""
+
+    @classmethod
+    def from_federation(cls, federation: Federation) -> "RosterChange":
+        active = federation.select_active()
+        waits = ((site.name, site.max_wait_seconds) for site in active.members)
+        return cls(
+            active.site_names, tuple((name, wait) for name, wait in waits if wait is not None)
+        )
 
 
 class SiteRestore(Operation, frozen=True):

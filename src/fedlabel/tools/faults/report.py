@@ -98,6 +98,9 @@ def _count_coverage(evidence: Evidence, history: Sequence[Event]) -> dict[str, i
         "full_weight_slots": weights.count(FULL_WEIGHT),
         "skipped_imports": len(select_events(history, events.SkippedImport)),
         "aborted_rounds": sum(isinstance(item.entry.action, Abort) for item in transitions),
+        "rounds_without_a_site": len(
+            {item.round_index for item in transitions if item.omitted_sites}
+        ),
         "versions": len(publications),
         "timed_batches": sum(item.before.batch.is_timed for item in publications),
         "midnights_within_rounds": sum(

@@ -34,7 +34,7 @@ class FaultRunner:
     def run_faults(self, plan: Sequence[Sequence[str]], max_seconds: float) -> Evidence | None:
         """Return the stored records, or `None` if the cluster stopped making progress."""
         testbed, deadline = self._testbed, time.time() + max_seconds
-        self._record(RosterChange(testbed.cluster.federation.site_names))
+        self._record(RosterChange.from_federation(testbed.cluster.federation))
         with (
             testbed.network.run_proxies(),
             testbed.cluster,

@@ -31,8 +31,10 @@ class UnitCharges:
         self._state = SiteState()
         for generation in evidence.sites[name].generations:
             self._add_generation(generation)
+        entry_count = evidence.sites[name].count_entries()
         for item in evidence.list_draws(name):
-            if item.draw.is_padded:
+            # A site that never learns of the commit never shows the slots to an expert.
+            if item.draw.is_padded and item.step.entry.index < entry_count:
                 self._add_draw(item.draw)
 
     def compute_max_epsilon(self) -> float:

@@ -4,6 +4,7 @@ from collections import Counter
 from collections.abc import Iterator, Sequence
 
 from fedlabel.core.accounting import FULL_WEIGHT
+from fedlabel.core.mechanisms.draw import SiteSlots
 from fedlabel.services.site.labels.events import format_assignment_id
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.tools.faults.evidence import CommittedDraw, Evidence, index_weights
@@ -15,6 +16,9 @@ from fedlabel.tools.faults.history import (
     list_losable_ids,
     select_events,
 )
+
+_NO_SLOTS = SiteSlots(0, 0, 0)
+"""The plan of a site that still has slots of an earlier batch."""
 
 
 def check_draws(evidence: Evidence, history: Sequence[Event]) -> Iterator[str]:
@@ -37,7 +41,7 @@ def check_draws(evidence: Evidence, history: Sequence[Event]) -> Iterator[str]:
 
 def _check_slots(name: str, item: CommittedDraw) -> Iterator[str]:
     """Compare the site's private draw with its public plan."""
-    draw, plan = item.draw, item.query.sites[name]
+    draw, plan = item.draw, item.query.sites.get(name, _NO_SLOTS)
     prefix = f"the draw of round {item.step.round_index} at {name}"
     count, rows = len(draw.slot_rows), draw.slot_rows[draw.slot_rows >= 0].tolist()
     if count > plan.slot_count or (item.query.padding == "blanks" and count < plan.slot_count):
@@ -60,7 +64,7 @@ def _check_assignments(evidence: Evidence, name: str, history: Sequence[Event]) 
     received = {item.entry.index for item in evidence.list_received(name)}
     released, drawn_frames, weights = {}, {}, evidence.index_weights(name)
     for item in evidence.list_draws(name):
-        step, allowance = item.step, item.query.sites[name].claim_allowance
+        step, allowance = item.step, item.query.sites.get(name, _NO_SLOTS).claim_allowance
         for index, row in enumerate(row for row in item.draw.slot_rows.tolist() if row >= 0):
             day = item.query.day + index // allowance
             drawn_frames[item.frames[row].unit] = item.frames[row]

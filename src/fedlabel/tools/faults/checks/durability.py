@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterator, Sequence
 
 from fedlabel.services.site.labels.events import Assignment
 from fedlabel.tools.faults.checks.training import TrainingReplay
-from fedlabel.tools.faults.evidence import Evidence, Transition
+from fedlabel.tools.faults.evidence import Evidence
 from fedlabel.tools.faults.history import (
     Erasure,
     Event,
@@ -78,7 +78,7 @@ class _VersionCheck:
     ) -> None:
         self._evidence = evidence
         self._trained_versions = training.trained_versions
-        self._find_due_version = _create_version_bound(evidence.transitions, history)
+        self._find_due_version = _create_version_bound(evidence, history)
         self._restores = select_events(history, SiteRestore)
         self._losable_ids = {name: list_losable_ids(history, name) for name in evidence.sites}
         self._received_versions = {
@@ -131,9 +131,9 @@ class _VersionCheck:
 
 
 def _create_version_bound(
-    transitions: Sequence[Transition], history: Sequence[Event]
+    evidence: Evidence, history: Sequence[Event]
 ) -> Callable[[LabelSave | Erasure], int | None]:
-    """Return a function from a save to the first version of a round that began after it."""
+    """Return a function from a save to the first version of a later round with its site."""
     reads = sorted(select_events(history, RoundRead), key=lambda read: read.start_time)
     # A rolled-back alliance store reports old rounds.
     indexes = itertools.accumulate((read.round_index for read in reads), max)
@@ -142,13 +142,13 @@ def _create_version_bound(
         for read, index in zip(reads, indexes, strict=True)
         if read.state == "running"
     ]
-    publications = [item for item in transitions if item.published_version]
+    site_publications = {name: evidence.list_due_publications(name) for name in evidence.sites}
 
     def find_due_version(save: LabelSave | Erasure) -> int | None:
         read_index = bisect.bisect_right(running, save.end_time, key=lambda read: read[0])
         if read_index == len(running):
             return None
-        running_round = running[read_index][1]
+        running_round, publications = running[read_index][1], site_publications[save.site]
         index = bisect.bisect_right(publications, running_round, key=lambda item: item.round_index)
         return publications[index].published_version if index < len(publications) else None
 

@@ -1,5 +1,6 @@
 """P4: versions only move forward, follow from the opened sums, and list their rounds and sites."""
 
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
 
 from fedlabel.core import codec
@@ -25,6 +26,7 @@ def check_models(evidence: Evidence, history: Sequence[Event]) -> Iterator[str]:
             f"after {earlier.site} had returned version {earlier.version}"
         )
     yield from _check_lineages(evidence.transitions, reads)
+    yield from _check_rosters(evidence)
     yield from _check_round_outcomes(evidence.transitions, select_events(history, RoundRead))
     yield from _check_classifiers(evidence)
 
@@ -42,6 +44,24 @@ def _check_lineages(transitions: Sequence[Transition], reads: Sequence[ModelRead
     for read in reads:
         if expected.get(read.version) != (read.rounds, set(read.sites)):
             yield f"{read.site} listed rounds or sites for version {read.version} unlike the log's"
+
+
+def _check_rosters(evidence: Evidence) -> Iterator[str]:
+    """A version lists the sites of each round since the previous one."""
+    expected = defaultdict[int, dict[int, tuple[str, ...]]](dict)
+    for item in evidence.transitions:
+        if isinstance(item.entry.action, Commit):
+            expected[item.before.lineage.version + 1][item.round_index] = item.site_names
+    for name, site in evidence.sites.items():
+        for lineage in site.lineages:
+            listed = {
+                index: roster.sites
+                for roster in lineage.rosters
+                for index in expected[lineage.version]
+                if index >= roster.first_round_index
+            }
+            if listed != expected[lineage.version]:
+                yield f"version {lineage.version} at {name} lists other rosters than the log"
 
 
 def _check_round_outcomes(

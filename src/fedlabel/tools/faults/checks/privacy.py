@@ -7,6 +7,7 @@ import numpy as np
 
 from fedlabel.core.entries import Abort
 from fedlabel.tools.faults.checks.charges import UnitCharges
+from fedlabel.tools.faults.checks.rosters import check_noise, check_rosters
 from fedlabel.tools.faults.evidence import Evidence, SiteEvidence, Transition
 from fedlabel.tools.faults.history import (
     Event,
@@ -29,7 +30,8 @@ def check_privacy(evidence: Evidence, history: Sequence[Event]) -> Iterator[str]
         yield from _check_messages(name, site, {item for item in messages if item.site == name})
         site_reads = [read for read in reads if read.site == name]
         yield from _check_reports(site_reads, charges.compute_max_epsilon(), epsilon_cap)
-    yield from _check_rosters(evidence, select_events(history, RosterChange))
+    yield from check_rosters(evidence, select_events(history, RosterChange))
+    yield from check_noise(evidence)
     yield from _check_opened_sums(evidence)
 
 
@@ -66,17 +68,6 @@ def _check_reports(
             yield f"{read.site} reported epsilon {read.epsilon_spent}, but spent {true_epsilon}"
     for earlier, later in find_regressions(reads, lambda read: read.epsilon_spent):
         yield f"epsilon at {later.site} fell from {earlier.epsilon_spent} to {later.epsilon_spent}"
-
-
-def _check_rosters(evidence: Evidence, changes: Sequence[RosterChange]) -> Iterator[str]:
-    """A round has the sites of an installed file, and any that await their last training round."""
-    rosters = [set(change.sites) for change in changes] or [set(evidence.sites)]
-    for transition in evidence.transitions:
-        names, leaving = set(transition.site_names), set(transition.after.leaving_sites)
-        previous = transition.before.federation
-        is_unchanged = previous is not None and names == set(previous.site_names)
-        if not (is_unchanged or names - leaving in rosters):
-            yield f"round {transition.round_index} has a roster that no operator installed"
 
 
 def _check_opened_sums(evidence: Evidence) -> Iterator[str]:

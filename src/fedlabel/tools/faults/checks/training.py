@@ -84,10 +84,13 @@ class TrainingReplay:
         """Of one site's drawn units."""
         self._has_full_budget: dict[str, bool] = {}
         """Of one site's labels, when each entered its first sum."""
+        self._due_publications: list[Transition] = []
+        """Of one site. A version that omits it does not count, also after an aborted training."""
 
     def check_sums(self, evidence: Evidence) -> Iterator[str]:
         for name, site in evidence.sites.items():
             self._active, self._has_full_budget = {}, {}
+            self._due_publications = evidence.list_due_publications(name)
             self._weights, exempt_ids = evidence.index_weights(name), set[str]()
             losable_ids = list_losable_ids(self._history, name)
             for generation in site.generations:
@@ -173,9 +176,12 @@ class TrainingReplay:
         """An abort discards the pending sum, and also the effect of the last opened one."""
         later = self._transitions[step.entry.index + 1 : step.entry.index + 3]
         if not any(isinstance(item.entry.action, Abort) for item in later):
+            due = (item for item in self._due_publications if item.entry.index > step.entry.index)
+            next_version = self._transitions[-1].after.lineage.version + 1
+            version = next((item.after.lineage.version for item in due), next_version)
             for assignment_id in assignment_ids:
                 key = name, assignment_id, self._active[assignment_id].label
-                self.trained_versions[key].add(step.during.lineage.version + 1)
+                self.trained_versions[key].add(version)
 
     def _sum_labels(
         self, name: str, state: PublicState, query: LabelQuery, skipped_ids: set[str]

@@ -91,9 +91,7 @@ class Operator:
     def install_federation(self, skipped_sites: Collection[str] = ()) -> None:
         """Install that copy at one organization after another, in a random order."""
         cluster = self.testbed.cluster
-        self.testbed.history.append_event(
-            RosterChange(cluster.federation.select_active().site_names)
-        )
+        self.testbed.history.append_event(RosterChange.from_federation(cluster.federation))
         names = (site.name for site in cluster.description.sites if site.name not in skipped_sites)
         organizations = [None, *names]
         for site in self.testbed.random.sample(organizations, len(organizations)):

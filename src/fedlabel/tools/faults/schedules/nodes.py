@@ -3,9 +3,11 @@
 import asyncio
 import contextlib
 from collections.abc import Awaitable, Callable, Coroutine
+from dataclasses import dataclass
 from typing import Any, TypeVar
 
 from fedlabel.core import codec
+from fedlabel.core.entries import Step
 from fedlabel.core.messages import Reply, Request
 from fedlabel.errors import UnavailableError
 from fedlabel.services.coordinator.driver import RoundDriver
@@ -22,12 +24,20 @@ _RETRY_SECONDS = 0.1
 T = TypeVar("T")
 
 
+@dataclass
+class PlannedOutage:
+    message_count: int | None
+    """The requests and replies that still pass. With `None`, all pass until a round ends."""
+    cut_off_site: Callable[[str], None]
+
+
 class SimulatedNodes:
     def __init__(self, alliance: InProcessAlliance, schedule: Schedule) -> None:
         self.alliance = alliance
         self.injector = Injector(schedule, self._crash_node)
         self.history: list[Event] = []
         self.cut_off_sites: set[str] = set()
+        self.planned_outages: dict[str, PlannedOutage] = {}
         self.return_times: dict[str, float] = {}
         """For a site whose experts are absent, the calendar's time of their return."""
         self.replicas: dict[str, list[Incarnation]] = {}
@@ -61,6 +71,19 @@ class SimulatedNodes:
             else:
                 return (start_time, loop.time()), result
 
+    def pass_message(self, site_name: str, request: Request | None = None) -> None:
+        """Raise if the link of the site is cut, or if this request or reply starts its outage."""
+        if site_name not in self.cut_off_sites and (outage := self.planned_outages.get(site_name)):
+            if outage.message_count is None:
+                proposals = request.proposals if request else ()
+                is_due = any(not isinstance(item.entry.action, Step) for item in proposals)
+            else:
+                is_due, outage.message_count = not outage.message_count, outage.message_count - 1
+            if is_due:
+                self.planned_outages.pop(site_name).cut_off_site(site_name)
+        if site_name in self.cut_off_sites:
+            raise UnavailableError(f"{site_name} is cut off")
+
     def restart_organization(self, organization: str) -> None:
         """Replace every node, as after a restore of its store. Start those of a new site."""
         if organization not in self.replicas:
@@ -77,9 +100,13 @@ class SimulatedNodes:
             self.participants[node] = site.create_participant(node)
         else:
             self.drivers[node] = RoundDriver(
-                lambda: self.alliance.federation, node, _Link(self, node)
+                lambda: self.alliance.federation, node, _Link(self, node), clock=self._get_time
             )
             self._driver_tasks[node] = self.start_task(self.drivers[node].serve())
+
+    def _get_time(self) -> float:
+        """All clocks have the same error."""
+        return self.alliance.time + next(iter(self.alliance.sites.values())).clock_offset_seconds
 
     def _crash_node(self, node: Incarnation, includes_replicas: bool) -> None:
         replicas = self.replicas[node.organization]
@@ -103,8 +130,7 @@ class _Link:
 
     async def call(self, site_name: str, request: Request) -> Reply:
         injector = self._nodes.injector
-        if site_name in self._nodes.cut_off_sites:
-            raise UnavailableError(f"{site_name} is cut off")
+        self._nodes.pass_message(site_name, request)
         for server in list(self._nodes.replicas[site_name]):
             with contextlib.suppress(UnavailableError, TimeoutError):
                 future: asyncio.Future[Reply] = asyncio.get_running_loop().create_future()
@@ -114,8 +140,11 @@ class _Link:
                 async with asyncio.timeout(_FAILOVER_SECONDS):
                     reply = await asyncio.shield(future)
                 if reply.status != "unavailable":
-                    return reply
-        raise UnavailableError(f"no server of {site_name} answered")
+                    break
+        else:
+            raise UnavailableError(f"no server of {site_name} answered")
+        self._nodes.pass_message(site_name)
+        return reply
 
     async def _serve_request(
         self, server: Incarnation, request: Request, future: asyncio.Future[Reply]

@@ -7,13 +7,14 @@ import math
 import random
 from collections.abc import Iterator
 
+import msgspec
 from msgspec.structs import replace
 
 from fedlabel.core.federation import MIN_SITE_COUNT, SECONDS_PER_DAY, Federation
 from fedlabel.operations.backup.alliance import read_checkpoint, rebuild_alliance_store
 from fedlabel.operations.backup.bulk_writes import delete_prefix
 from fedlabel.operations.backup.store import restore_store
-from fedlabel.operations.deployment.federation_edits import add_member, remove_member
+from fedlabel.operations.deployment.federation_edits import add_class, add_member, remove_member
 from fedlabel.services.coordinator.driver import open_alliance_log
 from fedlabel.services.site.queue.picks import cancel_unanswered_picks
 from fedlabel.storage.store.interface import iterate_items
@@ -22,6 +23,7 @@ from fedlabel.tools.faults.evidence import Evidence, SiteEvidence
 from fedlabel.tools.faults.history import PrivacyRead, RefusalPeriod, RosterChange, SiteRestore
 from fedlabel.tools.faults.schedules.imports import import_pool_frames
 from fedlabel.tools.faults.schedules.nodes import SimulatedNodes
+from fedlabel.tools.faults.schedules.outages import Outages
 from fedlabel.tools.faults.schedules.variants import Variant
 from fedlabel.tools.simulation.in_process import COORDINATOR_NAME, InProcessSite
 
@@ -41,6 +43,7 @@ class Operator:
         self._variant = variant
         self._clock_offset_seconds = 0
         self._backups: dict[str, list[tuple[float, MemoryStore]]] = {}
+        self._outages = Outages(nodes, self._random)
         self._install_federation(nodes.alliance.federation)
 
     async def run_operation(self, round_task: asyncio.Task[None]) -> None:
@@ -48,6 +51,8 @@ class Operator:
         operation = self._random.choice(self._variant.operations)
         site_names = self._alliance.federation.site_names
         site_name = self._random.choice(site_names)
+        if self._variant.has_optional_sites:
+            site_name = self._prepare_outages(round_task)
         await self._wait_random_delay()
         if operation == "restore":
             await self._restore_site(self._alliance.sites[site_name])
@@ -65,11 +70,27 @@ class Operator:
             while not await open_alliance_log(self._alliance.store).fetch_record_count():
                 await self._wait_random_delay()  # No node can know a day that it has never seen.
             self._toggle_clock_error()
-        elif operation == "join" or len(site_names) == MIN_SITE_COUNT:
-            self._add_site(f"joining-{len(self._alliance.sites)}")
-        else:
+        elif operation == "class":
+            federation = self._alliance.federation
+            self._install_federation(add_class(federation, f"defect-{len(federation.classes)}"))
+        elif operation == "suspend":
+            await self._toggle_suspension()
+        elif operation in ("leave", "evict") and self._can_leave(site_name):
             await self._remove_site(site_name, is_evicted=operation == "evict")
+        elif operation != "none":
+            self._add_site(f"joining-{len(self._alliance.sites)}")
         await round_task
+
+    async def end_outages(self) -> None:
+        if self._variant.has_optional_sites:
+            self._outages.end_outages()
+        if self._alliance.federation.suspended_sites:
+            await self._toggle_suspension()
+
+    async def list_missing_sites(self) -> set[str]:
+        """Return the members that the last round has omitted."""
+        state = await open_alliance_log(self._alliance.store).refresh()
+        return set(state.absent_sites) & set(self._alliance.federation.site_names)
 
     async def collect_evidence(self) -> Evidence:
         now = asyncio.get_running_loop().time()
@@ -79,6 +100,33 @@ class Operator:
             self._nodes.history.append(PrivacyRead(now, now, name, report.epsilon_spent, True))
         await self.evidence.read_alliance_log(self._alliance.store)
         return self.evidence
+
+    def _prepare_outages(self, round_task: asyncio.Task[None]) -> str:
+        """Return the site of the operation, which is mostly an optional one."""
+        self._outages.change_links()
+        self._nodes.start_task(self._outages.advance_calendar(round_task))
+        members = self._alliance.federation.select_active().members
+        weights = [5 if member.is_optional else 1 for member in members]
+        return self._random.choices(members, weights)[0].name
+
+    def _can_leave(self, name: str) -> bool:
+        federation = self._alliance.federation
+        if self._variant.has_optional_sites:
+            return federation.get_member(name).is_optional
+        return len(federation.members) > MIN_SITE_COUNT
+
+    async def _toggle_suspension(self) -> None:
+        """Suspend a required site that has become unreachable, or resume the suspended one."""
+        federation = self._alliance.federation
+        if federation.suspended_sites:
+            self._outages.reconnect_site(federation.suspended_sites[0], self._random.random())
+            changed = replace(federation, suspended_sites=(), unreachable_sites=msgspec.UNSET)
+        else:
+            names = (self._random.choice(federation.required_site_names),)
+            self._outages.cut_off_site(names[0])
+            await self._wait_random_delay()
+            changed = replace(federation, suspended_sites=names, unreachable_sites=names)
+        self._install_federation(changed)
 
     async def _read_site(self, site: InProcessSite) -> None:
         self.evidence.sites[site.name].generations[-1].add_segments(site.pool.segments)
@@ -109,7 +157,7 @@ class Operator:
 
     def _install_federation(self, federation: Federation) -> None:
         self._alliance.federation = federation
-        self._nodes.history.append(RosterChange(federation.site_names))
+        self._nodes.history.append(RosterChange.from_federation(federation))
         for name in federation.site_names:
             self.evidence.sites.setdefault(name, SiteEvidence())
 

@@ -23,7 +23,7 @@ _EXPERTS_PER_SITE = 2
 _JOINING_FRAME_COUNT = 800
 # 2027-12-31T00:00Z, so that the second budget day is in a new year.
 _START_TIME = 1_830_211_200
-_VIRTUAL_TIMEOUT_SECONDS = 300
+_MAX_RETURN_ROUND_COUNT = 6
 _MAX_RANDOM_FAULT_COUNT = 12
 
 
@@ -92,7 +92,7 @@ async def _simulate_schedule(schedule: Schedule) -> tuple[SimulatedNodes, Eviden
     nodes = SimulatedNodes(alliance, schedule)
     operator = Operator(nodes, schedule.seed, variant)
     try:
-        async with asyncio.timeout(_VIRTUAL_TIMEOUT_SECONDS):
+        async with asyncio.timeout(variant.timeout_seconds):
             await _run_workload(nodes, Workload(nodes, schedule.seed, variant), operator, variant)
         evidence = await operator.collect_evidence()
     except* (TimeoutError, FedlabelError):
@@ -119,5 +119,12 @@ async def _run_workload(
             if variant.operations and round_index < variant.round_count - 2:
                 await operator.run_operation(tasks.create_task(workload.run_round()))
             else:
+                await operator.end_outages()
                 await workload.run_round()
+        for _ in range(_MAX_RETURN_ROUND_COUNT):
+            if await operator.list_missing_sites():
+                await workload.wait_for_next_round(must_finish=True)
+                await workload.run_round()
+        if names := await operator.list_missing_sites():
+            raise FedlabelError(f"the sites {sorted(names)} have not returned")
         stop_event.set()
