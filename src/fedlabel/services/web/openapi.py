@@ -46,6 +46,9 @@ def _describe_operation(endpoint: Endpoint, get_schema: _GetSchema) -> JsonObjec
         "summary": summary,
         "description": description,
         "security": [{role: []} for role in endpoint.route.roles],
+        "x-recorded-roles": [
+            role for role in endpoint.route.roles if role not in endpoint.route.unrecorded_roles
+        ],
         "parameters": [
             {
                 "name": name,
@@ -93,6 +96,7 @@ def create_openapi_document(title: str, endpoints: Sequence[Endpoint]) -> JsonOb
     return {
         "openapi": "3.1.0",
         "info": {"title": title, "version": version("fedlabel")},
+        "servers": [{"url": "."}],  # Relative to the document, so it has a proxy's path prefix.
         "paths": paths,
         "components": {"schemas": schemas, "securitySchemes": security_schemes},
     }
