@@ -9,8 +9,8 @@ from fedlabel.core.federation import SECONDS_PER_DAY
 from fedlabel.tools.simulation.scenario import Outage, Scenario
 
 _DAYS_PER_MONTH = 30
-_MIN_OUTAGE_HOURS = 2
-_MAX_OUTAGE_HOURS = 96
+_MIN_HOURS = 2
+_MAX_HOURS = 96
 
 
 def add_outages(scenario: Scenario, monthly_count: float, seed: int) -> Scenario:
@@ -20,7 +20,7 @@ def add_outages(scenario: Scenario, monthly_count: float, seed: int) -> Scenario
     for site in scenario.sites:
         rng = np.random.default_rng([abs(seed), abs(site.site), len(scenario.sites), 2])
         starts = rng.integers(scenario.round_count, size=rng.poisson(monthly_count * month_count))
-        hours = _MIN_OUTAGE_HOURS * (_MAX_OUTAGE_HOURS / _MIN_OUTAGE_HOURS) ** rng.random(len(starts))
+        hours = _MIN_HOURS * (_MAX_HOURS / _MIN_HOURS) ** rng.random(len(starts))
         drawn = (
             Outage(start, math.ceil(3600 * duration / scenario.round_seconds))
             for start, duration in zip(sorted(starts.tolist()), hours, strict=True)
