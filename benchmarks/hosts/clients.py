@@ -85,6 +85,7 @@ class SiteClients:
         self.timetable, self.upload_count, self.claim_times = timetable, 0, [0.0] * EXPERT_COUNT
 
     def run_until(self, end_time):
+        self.clients.restart_time = end_time  # The site may be switched off until then.
         for index in range(EXPERT_COUNT):
             self.clients.start_loop(partial(self.label_frame, index), EXPERT_PAUSE_SECONDS)
         for action in self.upload_new_batch, self.read_privacy, self.read_model:

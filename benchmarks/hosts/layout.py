@@ -69,9 +69,10 @@ def place_sites(frame_counts: list[int], hosts: tuple[str, ...]) -> list[list[st
     return placements
 
 
-def declare_calendar(member: Member, frame_count: int) -> Member:
+def declare_calendar(member: Member, frame_count: int, max_wait_hours) -> Member:
     return replace(
         create_calendar(member.expert_count, frame_count),
+        max_wait_hours=max_wait_hours,
         **{field: getattr(member, field) for field in IDENTITY_FIELDS},
     )
 
@@ -105,9 +106,13 @@ def add_clock_files(cluster: LocalCluster) -> None:
 @click.option("--size-exponent", default=0.35, help="Of Zipf's law for the sites' frames.")
 @click.option("--float-features/--byte-features", "has_float_features", default=True)
 @click.option("--daily-label-budget", default=2000)
+@click.option("--optional-sites", "optional_count", default=0, help="The smallest are optional.")
+@click.option("--max-wait-hours", default=0.5, help="Of each optional site.")
 @click.option("--port", default=8440, help="The first of consecutive ports.")
 def main(directory, coordinator_host, site_hosts, daily_label_budget, port, **options) -> None:
+    waits = [options.pop("max_wait_hours")] * options.pop("optional_count")
     directory, workload = directory.resolve(), Workload(**options)
+    waits = [msgspec.UNSET] * (workload.site_count - len(waits)) + waits
     directory.mkdir(parents=True)
     (directory / WORKLOAD_FILE_NAME).write_bytes(msgspec.json.encode(workload))
     frame_counts = workload.list_site_frame_counts()
@@ -130,7 +135,7 @@ def main(directory, coordinator_host, site_hosts, daily_label_budget, port, **op
         + " ".join(f"{name}/{name}.member.toml" for name in names),
     )
     federation = read_federation(directory / "federation.toml")
-    members = tuple(map(declare_calendar, federation.members, frame_counts))
+    members = tuple(map(declare_calendar, federation.members, frame_counts, waits))
     write_federation(directory / "federation.toml", replace(federation, members=members))
     for name in ["alliance", *names]:  # The command would also forecast two weeks for each.
         install_federation(Organization(directory / name), directory / "federation.toml", False)

@@ -24,7 +24,9 @@ from fedlabel.storage.store_server.wal import read_log_position
 
 QUOTA_VARIABLE = "FEDLABEL_STORE_QUOTA_BYTES"
 ELECTION_TIMEOUT_VARIABLE = "FEDLABEL_STORE_ELECTION_TIMEOUT_MS"
-_PR_SET_PDEATHSIG = 1
+_PR_SET_PDEATHSIG, _PR_SET_TIMERSLACK = 1, 29
+_TIMER_SLACK_NANOSECONDS = 500_000
+"""It merges the Go runtime's sleeps of 20 µs, and delays no request. See journal/idle-store.md."""
 _STOP_TIMEOUT_SECONDS = 1.0
 """A leader would wait several seconds to hand over to peers that are stopping too."""
 _GO_THREAD_COUNT = 4 if count_usable_cpus() >= 16 else 2
@@ -69,7 +71,7 @@ def _build_flags(config: NodeConfig, version: EtcdVersion) -> list[str]:
         "initial-cluster": ",".join(
             f"{member.name}={member.peer_address.url}" for member in config.store_members
         ),
-        "heartbeat-interval": 50,
+        "heartbeat-interval": 80,  # etcd needs five in an election timeout.
         "election-timeout": os.environ.get(ELECTION_TIMEOUT_VARIABLE, 400),
         "pre-vote": "true",
         # The check delays a replacement by 5 s. The supervisor proves the quorum itself.
@@ -112,9 +114,10 @@ async def start_etcd(
     parent_pid = os.getpid()
     libc = ctypes.CDLL(None)
 
-    def request_parent_death_signal() -> None:
+    def configure_child() -> None:
         if sys.platform == "linux":
             libc.prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+            libc.prctl(_PR_SET_TIMERSLACK, ctypes.c_ulong(_TIMER_SLACK_NANOSECONDS))
         if os.getppid() != parent_pid:
             os._exit(1)
 
@@ -128,7 +131,7 @@ async def start_etcd(
         command + _format_flags(extra_flags),  # The last value of a flag applies.
         stdin=subprocess.DEVNULL,
         env=_GO_ENVIRONMENT | environment,
-        preexec_fn=request_parent_death_signal,
+        preexec_fn=configure_child,
     )
     try:
         yield process
