@@ -1,4 +1,4 @@
-"""Follows docs/company.md: a site behind both kinds of proxy, as an account without a home.
+"""Follows docs/company.md: a site behind both proxies, with images in a bucket and no home.
 
 Only the forward proxy knows the coordinator's name. Without root, the site runs as this account.
 """
@@ -18,6 +18,8 @@ from pathlib import Path
 from urllib.parse import quote, urljoin
 
 import psutil
+import pyarrow as pa
+import pyarrow.parquet
 import pytest
 import urllib3
 from playwright.sync_api import expect, sync_playwright
@@ -27,18 +29,22 @@ from fedlabel import Client
 from fedlabel.errors import UnavailableError
 from fedlabel.operations.cluster.ports import allocate_ports
 from fedlabel.operations.deployment.organization import Organization
+from fedlabel.storage.objects import open_object_store
 from fedlabel.storage.store_server.install import find_etcd
 from tests.support import company
 from tests.support.cluster import wait_until
 from tests.support.commands import (
     FEDLABEL,
     REPOSITORY,
+    create_labeled_table,
     invoke_command,
     run_command,
     start_command,
     write_frames,
 )
+from tests.support.extractors import write_extractor
 from tests.support.manual import read_shell_lines
+from tests.support.thermal_files import encode_tiff
 
 SERVICE_ID = 65534 if os.geteuid() == 0 else os.geteuid()
 SITES = ("north", "south", "west")
@@ -69,7 +75,7 @@ def create_service_program(etcd):
 
 
 class Deployment:
-    def __init__(self, directory, cleanup):
+    def __init__(self, directory, s3_server, cleanup):
         self.directory, self._cleanup = directory, cleanup
         self.north = Organization(directory / "north")
         self.authority = company.CompanyAuthority(directory)
@@ -85,20 +91,30 @@ class Deployment:
         password = quote(company.PROXY_PASSWORD, safe="")
         proxy_url = f"http://site:{password}@127.0.0.1:{self.forward_port}"
         self.environment = os.environ | {"HTTPS_PROXY": proxy_url, "NO_PROXY": ""}
+        self.bucket = open_object_store(s3_server.create_url(), s3_server.settings)
+        self.environment |= s3_server.get_environment()
+        self.environment["AWS_CA_BUNDLE"] = shutil.copy(s3_server.settings.ca_file, directory)
 
-    def run_manual_command(self, prefix, *extra_arguments):
-        """Run the manual's `sudo [-u fedlabel] fedlabel PREFIX ...` on this machine."""
+    def find_manual_command(self, prefix):
+        """Return the arguments and the options that run the manual's `fedlabel PREFIX ...` here."""
         lines = [" ".join(words) for words in read_shell_lines(company.MANUAL_PAGE)]
         (line,) = (line for line in lines if f"fedlabel {prefix}" in line)
         program = self._service_program if line.startswith("sudo -u") else FEDLABEL
         line = line[line.index(prefix) :].replace("/srv/north", "north")
-        arguments = [*line.replace("north.example", "::1").split(), *extra_arguments]
-        run_command(*arguments, program=program, cwd=self.directory, env=self.environment)
+        line = line.replace("north.example", "::1").replace("s3://thermal/north", self.bucket.url)
+        return line.split(), {"program": program, "cwd": self.directory, "env": self.environment}
+
+    def run_manual_command(self, prefix, *extra_arguments):
+        arguments, options = self.find_manual_command(prefix)
+        run_command(*arguments, *extra_arguments, **options)
 
     def create_organizations(self):
         self.north.directory.mkdir()
         os.chown(self.north.directory, SERVICE_ID, -1)
-        self.run_manual_command("site init", "--port", next(allocate_ports()))
+        self.run_manual_command(
+            "site init", "--port", next(allocate_ports()), "--image-bucket", self.bucket.url
+        )
+        write_extractor(self.directory / "model.onnx")
         with contextlib.chdir(self.directory):
             invoke_command(
                 "coordinator init --directory alliance --host coordinator.example "
@@ -113,7 +129,7 @@ class Deployment:
             invoke_command(
                 f"federation create federation.toml {members}"
                 " --coordinator alliance/coordinator.toml --classes normal,hot_spot "
-                "--feature-count 8 --daily-label-budget 6000"
+                "--extractor model.onnx --daily-label-budget 6000"
             )
             path = Path("federation.toml")
             text = re.sub(r"reply_seconds = .*", "reply_seconds = 0", path.read_text())
@@ -177,6 +193,16 @@ class Deployment:
         token = service["operator_token"]
         return Client(urls.get(name, service["urls"]), token, ca_file, **options)
 
+    def upload_frames(self):
+        """All frames name one image in the bucket."""
+        self.bucket.write_object("_sample/pack 1.tif", encode_tiff(0))
+        uris = pa.array([f"{self.bucket.url}/_sample/pack 1.tif"] * 3000)
+        for seed, name in enumerate(SITES):
+            table = create_labeled_table(3000, seed).drop_columns("label")
+            path, client = self.directory / "frames.parquet", self.create_client(name)
+            pyarrow.parquet.write_table(table.append_column("image_uri", uris), path)
+            client.upload_frames(path, extractor=client.get_session()["extractor"])
+
     def pick_frames(self):
         """Run a round, and return whether the site has enough frames for the tests."""
         assert self.create_client("alliance").run_round(timeout_seconds=90)["state"] == "committed"
@@ -199,19 +225,17 @@ class Deployment:
 
 
 @pytest.fixture(scope="module")
-def deployment(tmp_path_factory):
+def deployment(tmp_path_factory, s3_server):
     with contextlib.ExitStack() as cleanup:
         # The directories of `tmp_path_factory` are private to this account.
         directory = Path(cleanup.enter_context(tempfile.TemporaryDirectory()))
         directory.chmod(0o755)
         logs = tmp_path_factory.mktemp("logs")
         cleanup.callback(lambda: [shutil.copy(path, logs) for path in directory.glob("*.log")])
-        deployment = Deployment(directory, cleanup)
+        deployment = Deployment(directory, s3_server, cleanup)
         deployment.create_organizations()
         deployment.start_nodes()
-        for seed, name in enumerate(SITES):
-            frames = write_frames(directory / f"{name}.parquet", 3000, seed)
-            deployment.create_client(name).upload_frames(frames)
+        deployment.upload_frames()
         wait_until(deployment.pick_frames, START_TIMEOUT_SECONDS)
         yield deployment
 
@@ -231,6 +255,8 @@ def page(deployment, tmp_path):
 def label_frame(page, deployment):
     """Answer the frame on the page, and return once the site has the label."""
     frame_id = wait_for_frame(page)
+    expect(page.locator("#picture canvas").first).to_be_visible()
+    expect(page.locator("#picture")).not_to_contain_text("unavailable")
     page.keyboard.press("1")
     wait_until(lambda: deployment.create_client().find_label(frame_id=frame_id))
     expect(page.locator("#frame-id")).not_to_have_text(frame_id)
@@ -291,25 +317,29 @@ def test_operator_pages_and_openapi_keep_the_prefix(deployment, page):
     assert urljoin(url, document.json()["servers"][0]["url"]) == f"{deployment.url}/"
 
 
-def test_watcher_outlasts_the_pages_of_a_gateway(deployment, tmp_path):
-    token = deployment.create_client().add_account("camera", "camera")
-    options = ["--url", deployment.url, "--token", token, "--interval-seconds", 0.1]
-    options += ["--ca-file", deployment.authority.root_file]
-    log_file = tmp_path / "watch.log"
-    (tmp_path / "frames").mkdir()
-    with start_command(
-        *("ingest", tmp_path / "frames", "--watch", *options),
-        log_file=log_file,
-        env=deployment.environment,
-    ):
+def test_watcher_of_the_bucket_outlasts_the_pages_of_a_gateway(deployment, tmp_path):
+    arguments, options = deployment.find_manual_command("ingest")
+    arguments += ["--url", deployment.url, "--interval-seconds", 0.1]
+    arguments += ["--token", deployment.create_client().add_account("camera", "camera")]
+    log_file, upload_pattern = tmp_path / "watch.log", "POST /north/v1/frames.* {}\n"
+    with start_command(*arguments, log_file=log_file, **options) as process:
         wait_until(lambda: "Watching" in log_file.read_text())
-        for seed, status in enumerate((200, 302, 401, 404, 502), 10):
-            pattern = f"POST /north/v1/frames.* {status}\n"
-            count = deployment.count_responses(pattern)
+        for count, status in enumerate((200, 302, 401, 404, 502), 1):
+            pattern = upload_pattern.format(status)
+            earlier_count = deployment.count_responses(pattern)
             with deployment.intercept_requests(status):
-                write_frames(tmp_path / f"frames/{seed}.csv", 10 * seed, seed)
-                wait_until(lambda p=pattern, count=count: deployment.count_responses(p) > count)
-            wait_until(lambda seed=seed: f"{10 * seed} accepted" in log_file.read_text())
+                deployment.bucket.write_object(f"pack-{count}/1.tif", encode_tiff(count))
+                wait_until(lambda p=pattern, n=earlier_count: deployment.count_responses(p) > n)
+            wait_until(lambda count=count: log_file.read_text().count(": 1 accepted") == count)
+    assert process.returncode == 0 and "Warning" not in log_file.read_text()
+
+
+def test_quoted_csv_file_is_read_by_the_interpreter_of_the_service(deployment, tmp_path):
+    """As root on Debian 12, that is Python 3.11.2, whose `re` has a bug in possessive groups."""
+    client, path = deployment.create_client(), write_frames(tmp_path / "a.csv", 10, seed=9)
+    assert '"frame-9-9"' in path.read_text()
+    reply = client.upload_frames(path, extractor=client.get_session()["extractor"])
+    assert reply["accepted_count"] == 10
 
 
 def test_renewals_as_root_restart_no_node_and_leave_files_of_the_account(deployment):

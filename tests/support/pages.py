@@ -6,6 +6,7 @@ from pathlib import Path
 from playwright.sync_api import expect
 
 from benchmarks.support.browser import open_page
+from fedlabel.services.web.problems import PROBLEM_TYPE
 
 VIEWPORTS = ((768, 1024), (1024, 768), (1440, 900))
 
@@ -18,6 +19,11 @@ def open_site_dashboard(page, cluster, site_name):
 def open_alliance_dashboard(page, cluster):
     alliance = cluster.description.coordinator
     open_page(page, alliance.urls[1], alliance.operator_token)
+
+
+def send_problem(route, status, detail):
+    """Answer an intercepted request with an error as a server sends it."""
+    route.fulfill(status=status, content_type=PROBLEM_TYPE, json={"detail": detail})
 
 
 def get_value(page, row_name):

@@ -49,7 +49,9 @@ class S3Server:
         authority = CertificateAuthority.generate("company")
         (directory / "ca.pem").write_bytes(authority.encode_certificate())
         identity = directory / "server.pem"
-        identity.write_bytes(authority.issue_identity("s3", Role.WORKER, ["127.0.0.1"]))
+        identity.write_bytes(
+            authority.issue_identity("s3", Role.WORKER, ["127.0.0.1", "localhost"])
+        )
         keys = {"accessKey": secrets.token_hex(8), "secretKey": secrets.token_hex(16)}
         user = {"name": "site", "credentials": [keys], "actions": ["Admin"]}
         (directory / "s3.json").write_text(json.dumps({"identities": [user]}))

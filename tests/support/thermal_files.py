@@ -4,6 +4,7 @@ import io
 import struct
 
 import numpy as np
+import tifffile
 from PIL import ExifTags, Image
 
 _PLANCK_R1, _PLANCK_R2, _PLANCK_B, _PLANCK_O = 15_000.0, 0.0125, 1400.0, -6000
@@ -17,6 +18,12 @@ def render_celsius(has_hot_spot=True, seed=0):
     rows, columns = np.indices(celsius.shape)
     celsius += has_hot_spot * 15 * np.exp(-((rows - 37) ** 2 + (columns - 62) ** 2) / 60)
     return celsius.astype(np.float32)
+
+
+def encode_tiff(seed):
+    output = io.BytesIO()
+    tifffile.imwrite(output, render_celsius(seed=seed))
+    return output.getvalue()
 
 
 def convert_to_centikelvin(celsius):

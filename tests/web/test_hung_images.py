@@ -36,7 +36,7 @@ async def services(tmp_path, monkeypatch):
     yield SimpleNamespace(
         store=store,
         queue=LabelingQueue(store),
-        config=SimpleNamespace(image_directory=tmp_path),
+        config=SimpleNamespace(image_directory=tmp_path, image_buckets=()),
         clock=lambda: 0,
         get_federation=lambda: SimpleNamespace(classes=("normal", "defect")),
     )
@@ -55,5 +55,5 @@ async def test_image_request_times_out_with_the_cause(services, monkeypatch):
     monkeypatch.setattr(images, "_READ_TIMEOUT_SECONDS", 0.1, raising=False)
     api, assignment = images.ImageApi(services), await services.queue.claim(EXPERTS[0].name)
     for read_image in api.get_image, api.get_preview:
-        with pytest.raises(UnavailableError, match="image directory did not respond"):
+        with pytest.raises(UnavailableError, match="image directory or bucket did not respond"):
             await asyncio.wait_for(read_image(EXPERTS[0], assignment.assignment_id), 20)

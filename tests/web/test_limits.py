@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import pytest
 
 from fedlabel.errors import NotFoundError, UnavailableError
-from fedlabel.services.site.api.images import resolve_image
+from fedlabel.services.site.image_sources import resolve_image
 from fedlabel.services.web import accounts, concurrency
 from fedlabel.services.web.problems import RateLimitError, UnauthorizedError
 from fedlabel.storage.node.config import hash_token
@@ -76,11 +76,11 @@ def test_images_are_served_only_from_the_configured_directory(tmp_path):
         path.touch()
     (directory / "link.png").symlink_to(outside)
     for uri in ("pack 1.PNG", str(inside), inside.as_uri()):
-        assert resolve_image(directory, uri) == inside
+        assert resolve_image(directory, (), uri).source == inside
     refused_uris = (f"../{outside.name}", str(outside), outside.as_uri(), "link.png", "script.svg")
     for uri in (*refused_uris, "absent.png", "null\0.png", "x" * 5000, ""):
         with pytest.raises(NotFoundError):
-            resolve_image(directory, uri)
+            resolve_image(directory, (), uri)
 
 
 async def test_account_cache_is_refreshed_before_it_expires(registry, clock, monkeypatch):

@@ -20,7 +20,7 @@ from fedlabel.storage.node.config import Role
 from tests.support.api import finish_queue
 from tests.support.cluster import create_test_cluster
 from tests.support.commands import run_command
-from tests.support.pages import check_layout
+from tests.support.pages import check_layout, send_problem
 
 MARKUP = '<img src=x onerror="document.title=1"><b>&amp;'
 CLASSES = (
@@ -464,9 +464,7 @@ def test_review_page_removes_an_erased_frame(page, cluster):
 def test_refusal_of_a_class_shows_its_cause(page, cluster):
     detail = "this site is leaving, and its current round lacks class 'hot_spot'"
     queue_frames(cluster, "site_0", ["refused-class"])
-    page.context.route(
-        "**/v1/labels/*", lambda route: route.fulfill(status=409, json={"detail": detail})
-    )
+    page.context.route("**/v1/labels/*", lambda route: send_problem(route, 409, detail))
     open_labeling_page(page, cluster)
     wait_for_frame(page)
     page.keyboard.press("2")
@@ -642,8 +640,9 @@ def test_leaving_the_review_page_waits_for_a_pending_correction(page, cluster):
 def test_review_page_keeps_refreshing_after_a_refused_read(page, cluster, status):
     """An answer that a restore has lost gets 404."""
     open_new_answer_for_review(page, cluster, f"refused-read-{status}")
-    response = {"status": status, "json": {"detail": "simulated refusal"}}
-    page.route("**/v1/assignments/*", lambda route: route.fulfill(**response))
+    page.route(
+        "**/v1/assignments/*", lambda route: send_problem(route, status, "simulated refusal")
+    )
     if status == 404:
         expect(page.locator("#frame-id")).to_be_hidden()
         expect(page.locator("#search-result")).to_have_text("None.")

@@ -24,7 +24,10 @@ async def test_the_next_preview_is_decoded_early_but_sent_only_after_its_claim(t
         Image.new("L", (8, 8), unit).save(tmp_path / f"{name}.png")
         frame = Frame(unit, name, np.zeros(1, np.float32), image_uri=f"{name}.png")
         await queue_assignments(store, [Assignment(name, frame, "queued", 0)])
-    queue, config = LabelingQueue(store), SimpleNamespace(image_directory=tmp_path)
+    queue, config = (
+        LabelingQueue(store),
+        SimpleNamespace(image_directory=tmp_path, image_buckets=()),
+    )
     api = images.ImageApi(SimpleNamespace(store=store, queue=queue, config=config))
     with mock.patch.object(images, "create_preview", wraps=images.create_preview) as decode:
         first_id = (await queue.claim("expert")).assignment_id

@@ -20,6 +20,7 @@ from tests.support.pages import (
     get_value,
     open_alliance_dashboard,
     open_site_dashboard,
+    send_problem,
 )
 
 FIRST_ROUND_TIME = datetime(2027, 3, 1, 8, 30, tzinfo=UTC).timestamp()
@@ -114,7 +115,7 @@ def sign_out_during_cancellation(cluster, page):
     with page.expect_event("dialog") as event:
         page.route(
             "**/v1/queue/cancellation",
-            lambda route: route.fulfill(status=409, json={"detail": "the preview is stale"}),
+            lambda route: send_problem(route, 409, "the preview is stale"),
         )
     assert "the preview is stale" in event.value.message
     event.value.accept()

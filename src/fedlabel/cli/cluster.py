@@ -11,6 +11,7 @@ from fedlabel.cli.options import (
     DIRECTORY,
     SITE_COUNT,
     feature_names_option,
+    image_bucket_option,
     image_directory_option,
     parse_names,
 )
@@ -53,6 +54,7 @@ def _reject_changed_options(
         "daily_label_budget": federation.daily_label_budget,
         "manual_rounds": federation.timing.manual_rounds,
         "image_directory": local_cluster.configs[server_name].image_directory,
+        "image_buckets": local_cluster.configs[server_name].image_buckets,
     }
     given_values = context.params | {"extractor": extractor}
     for name, stored_value in stored_values.items():
@@ -85,6 +87,7 @@ def _reject_changed_options(
     help="Start rounds only on request, without deadlines or timing protection.",
 )
 @image_directory_option
+@image_bucket_option
 def start_cluster(
     directory: Path,
     classes: tuple[str, ...] | None,
@@ -93,6 +96,7 @@ def start_cluster(
     workers: int,
     manual_rounds: bool,
     image_directory: Path | None,
+    image_buckets: tuple[str, ...],
     **overrides: Any,
 ) -> None:
     """Create and start a cluster, or restart the nodes that are not running."""
@@ -109,7 +113,12 @@ def start_cluster(
         overrides["timing"] = _MANUAL_TIMING if manual_rounds else TimingSettings()
         site_specs = create_site_specs(sites, workers)
         spec = ClusterSpec(
-            classes, feature_count, site_specs, overrides, image_directory=image_directory
+            classes,
+            feature_count,
+            site_specs,
+            overrides,
+            image_directory=image_directory,
+            image_buckets=image_buckets,
         )
         local_cluster = LocalCluster.create(directory, spec)
     print_progress(f"Waiting for {len(local_cluster.configs)} nodes")

@@ -18,7 +18,7 @@ from fedlabel.errors import InvalidInputError
 from fedlabel.storage.node.resources import count_usable_cpus
 
 if TYPE_CHECKING:
-    from fedlabel.storage.images.frames import ImageReader
+    from fedlabel.storage.images.frames import BucketReader, ImageReader
 
 
 def check_feature_count(extractor_count: int, expected_count: int | None) -> None:
@@ -55,6 +55,19 @@ class ImageOptions(NamedTuple):
         top_links = frozenset(path for path in directories if path.resolve() == top_directory)
         thread_count = self.threads or count_usable_cpus()
         return ImageReader(extractor, thread_count, group_root, root, top_links)
+
+    def create_bucket_reader(
+        self, url: str, pinned: ExtractorSettings | None, feature_count: int
+    ) -> "BucketReader":
+        from fedlabel.storage.images.extractor import Extractor
+        from fedlabel.storage.images.frames import BucketReader
+
+        if self.image_root:
+            raise click.UsageError("--image-root does not apply to a bucket, whose ids are URLs")
+        extractor = Extractor(self.extractor, pinned)
+        check_feature_count(extractor.feature_count, feature_count)
+        top_url = None if self.group_by == "none" else url
+        return BucketReader(extractor, self.threads or count_usable_cpus(), top_url)
 
     def create_site_reader(self, paths: Sequence[Path], session: dict[str, Any]) -> "ImageReader":
         pinned = msgspec.convert(session.get("extractor"), ExtractorSettings | None)

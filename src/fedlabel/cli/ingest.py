@@ -2,8 +2,9 @@
 
 import contextlib
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
+from typing import TypeVar
 
 import click
 import msgspec
@@ -11,10 +12,11 @@ import msgspec
 from fedlabel.cli.connection import client_options
 from fedlabel.cli.extractor_options import ImageOptions, image_options
 from fedlabel.cli.ingestion.images import ImageUploader
+from fedlabel.cli.ingestion.state_file import open_index
 from fedlabel.cli.ingestion.tables import TableUploader
-from fedlabel.cli.ingestion.uploader import Uploader, format_counts
+from fedlabel.cli.ingestion.uploader import UploadRecorder, format_counts
 from fedlabel.cli.ingestion.watcher import open_watcher
-from fedlabel.cli.input_files import paths_argument, require_files
+from fedlabel.cli.input_files import PATH_OR_BUCKET, require_files, split_sources
 from fedlabel.cli.options import OUTPUT_FILE, FiniteFloatRange
 from fedlabel.cli.output import print_progress, print_result
 from fedlabel.client import Client
@@ -22,22 +24,64 @@ from fedlabel.errors import InvalidInputError, UnavailableError
 
 _MAX_NAMED_FAILURE_COUNT = 10
 
+T = TypeVar("T")
 
-def _create_uploader(
-    client: Client,
-    paths: Sequence[Path],
-    images: ImageOptions | None,
-    retry_interval_seconds: float | None,
-) -> Uploader:
+
+def _create_uploader(create: Callable[[], T], retry_interval_seconds: float | None) -> T:
     """Images need the site's settings. With `retry_interval_seconds`, wait through an outage."""
     while True:
         try:
-            return ImageUploader(client, paths, images) if images else TableUploader(client)
+            return create()
         except UnavailableError as error:
             if retry_interval_seconds is None:
                 raise
             print_progress(f"Retrying in {retry_interval_seconds:g} s: {error}")
         time.sleep(retry_interval_seconds)
+
+
+def _ingest_files(
+    client: Client,
+    paths: Sequence[Path],
+    images: ImageOptions | None,
+    interval_seconds: float | None,
+    state_file: Path | None,
+) -> UploadRecorder:
+    """With `interval_seconds`, watch `paths` until Ctrl-C."""
+    uploader = _create_uploader(
+        lambda: ImageUploader(client, paths, images) if images else TableUploader(client),
+        interval_seconds,
+    )
+    if interval_seconds is None:
+        files = require_files(paths, uploader.suffixes, uploader.record_failure)
+        for _ in uploader.upload_files(files):
+            pass
+        return uploader
+    with (
+        contextlib.suppress(KeyboardInterrupt),
+        open_watcher(uploader, paths, interval_seconds, state_file) as watcher,
+    ):
+        print_progress(f"Watching {', '.join(map(str, paths))}")
+        watcher.run_forever()
+    return uploader
+
+
+def _ingest_bucket(
+    client: Client,
+    url: str,
+    images: ImageOptions,
+    interval_seconds: float | None,
+    state_file: Path | None,
+) -> UploadRecorder:
+    from fedlabel.cli.ingestion.buckets import BucketUploader, BucketWatcher  # It loads obstore.
+
+    uploader = _create_uploader(lambda: BucketUploader(client, url, images), interval_seconds)
+    if interval_seconds is None:
+        uploader.upload_all()
+        return uploader
+    with contextlib.suppress(KeyboardInterrupt), open_index(state_file, (), ()) as index:
+        print_progress(f"Watching {url}")
+        BucketWatcher(uploader, index).run_forever(interval_seconds)
+    return uploader
 
 
 def _print_admission_time(client: Client) -> None:
@@ -46,13 +90,14 @@ def _print_admission_time(client: Client) -> None:
 
 
 @click.command()
-@paths_argument
+@click.argument("paths", type=PATH_OR_BUCKET, nargs=-1, required=True)
 @click.option("--watch", is_flag=True, help="Keep uploading new and modified files until Ctrl-C.")
 @click.option(
     "--interval-seconds",
     type=FiniteFloatRange(0.1, 86_400),
     default=5.0,
-    help="With --watch: how long a file must be unchanged before its upload.",
+    help="With --watch: how long a file must be unchanged before its upload, or how often a "
+    "bucket is listed.",
 )
 @click.option(
     "--state-file",
@@ -63,30 +108,27 @@ def _print_admission_time(client: Client) -> None:
 @client_options()
 def ingest(
     client: Client,
-    paths: tuple[Path, ...],
+    paths: tuple[Path | str, ...],
     watch: bool,
     interval_seconds: float,
     state_file: Path | None,
     images: ImageOptions | None,
 ) -> None:
-    """Upload Parquet and CSV files, or images, or directory trees. A repeat adds nothing."""
+    """Upload Parquet and CSV files, or images, or directory trees. A repeat adds nothing.
+
+    With --extractor, PATHS may be one s3://BUCKET/PREFIX, which is read with the AWS_* variables.
+    """
     if state_file is not None and not watch:
         raise click.UsageError("--state-file requires --watch")
-    uploader = _create_uploader(client, paths, images, interval_seconds if watch else None)
-    if watch:
-        with (
-            contextlib.suppress(KeyboardInterrupt),
-            open_watcher(uploader, paths, interval_seconds, state_file) as watcher,
-        ):
-            print_progress(f"Watching {', '.join(map(str, paths))}")
-            watcher.run_forever()
+    local_paths, url = split_sources(paths, images is not None)
+    interval = interval_seconds if watch else None
+    if url and images:
+        uploader = _ingest_bucket(client, url, images, interval, state_file)
     else:
-        files = require_files(paths, uploader.suffixes, uploader.record_failure)
-        for _ in uploader.upload_files(files):
-            pass
-        # A camera may not read the schedule, and a refusal would enter the security log.
-        if uploader.total.accepted_count and client.get_session()["role"] != "camera":
-            _print_admission_time(client)
+        uploader = _ingest_files(client, local_paths, images, interval, state_file)
+    # A camera may not read the schedule, and a refusal would enter the security log.
+    if uploader.total.accepted_count and not watch and client.get_session()["role"] != "camera":
+        _print_admission_time(client)
     failures = {click.format_filename(path): text for path, text in uploader.failed_files.items()}
     document = msgspec.structs.asdict(uploader.total)
     document |= {"rejections": uploader.rejections, "failed_files": failures}

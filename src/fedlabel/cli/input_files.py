@@ -4,10 +4,12 @@ import os
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
-from typing import Literal
+from typing import Any, Literal
 
 import click
 
+from fedlabel.cli.local_paths import LocalPath
+from fedlabel.cli.options import parse_bucket_option
 from fedlabel.cli.output import print_progress
 from fedlabel.errors import InvalidInputError
 
@@ -30,6 +32,31 @@ _SYSTEM_DIRECTORY_NAMES = frozenset(
 paths_argument = click.argument(
     "paths", type=click.Path(exists=True, path_type=Path), nargs=-1, required=True
 )
+
+
+class _PathOrBucket(click.ParamType[Path | str]):
+    name = "path"
+
+    def convert(
+        self, value: Any, param: click.Parameter | None, ctx: click.Context | None
+    ) -> Path | str:
+        if str(value).startswith("s3://"):
+            return parse_bucket_option(value)
+        return Path(LocalPath(click.Path(exists=True)).convert(value, param, ctx))
+
+
+PATH_OR_BUCKET = _PathOrBucket()
+"""Gives the `Path` of a file or directory, or the text of an s3:// URL."""
+
+
+def split_sources(sources: Sequence[Path | str], has_extractor: bool) -> tuple[list[Path], str]:
+    """Return the paths among `sources`, or else their only URL."""
+    paths = [source for source in sources if isinstance(source, Path)]
+    if len(paths) == len(sources):
+        return paths, ""
+    if len(sources) > 1 or not has_extractor:
+        raise click.UsageError("an s3:// URL must be the only one of PATHS, and needs --extractor")
+    return [], str(sources[0])
 
 
 ErrorHandler = Callable[[Path, str], None]

@@ -8,7 +8,7 @@ import click
 _REMOTE_LOCATION = re.compile(r"(?P<scheme>[^/]+):/")
 
 
-class _LocalPath(click.Path):
+class LocalPath(click.Path):
     def __init__(self, path_type: click.Path) -> None:
         vars(self).update(vars(path_type))
 
@@ -29,4 +29,4 @@ def require_local_paths(command: click.Command) -> None:
         require_local_paths(subcommand)
     for parameter in command.params:
         if type(parameter.type) is click.Path:
-            parameter.type = _LocalPath(parameter.type)
+            parameter.type = LocalPath(parameter.type)

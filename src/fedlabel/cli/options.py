@@ -65,6 +65,13 @@ def create_threshold_option(default: str) -> Callable[[Command], Command]:
     )
 
 
+def parse_bucket_option(url: str) -> str:
+    from fedlabel.storage.objects import parse_bucket_url  # It loads obstore.
+
+    parse_bucket_url(url)
+    return url.rstrip("/")
+
+
 def parse_names(text: str) -> tuple[str, ...]:
     return tuple(name.strip() for name in text.split(","))
 
@@ -89,7 +96,15 @@ organization_option = click.option(
 image_directory_option = click.option(
     "--image-directory",
     type=INPUT_DIRECTORY,
-    help="The only directory from which the labeling page shows images.",
+    help="The only local directory from which the labeling page shows images.",
+)
+image_bucket_option = click.option(
+    "--image-bucket",
+    "image_buckets",
+    type=parse_bucket_option,
+    multiple=True,
+    metavar="s3://BUCKET/PREFIX",
+    help="The labeling page also shows the images below this URL. Repeatable.",
 )
 site_option = click.option(
     "--site", metavar="NAME", help="The site, if --directory is a local cluster."

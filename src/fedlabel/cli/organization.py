@@ -9,7 +9,12 @@ import click
 from msgspec.structs import replace
 
 from fedlabel.cli.federation import OPTIONAL_EXPOSURE
-from fedlabel.cli.options import INPUT_FILE, image_directory_option, organization_option
+from fedlabel.cli.options import (
+    INPUT_FILE,
+    image_bucket_option,
+    image_directory_option,
+    organization_option,
+)
 from fedlabel.cli.output import print_progress, print_result
 from fedlabel.core.federation import WEEKDAYS, CoordinatorSettings, Member, Shift, Weekday
 from fedlabel.learning.calendars import validate_new_calendar
@@ -143,6 +148,7 @@ site = click.Group("site")
 )
 @click.option("--workers", default=2, help="The number of workers.")
 @image_directory_option
+@image_bucket_option
 def initialize_site(
     directory: Path,
     name: str,
@@ -151,6 +157,7 @@ def initialize_site(
     listen: str | None,
     workers: int,
     image_directory: Path | None,
+    image_buckets: tuple[str, ...],
     max_wait_hours: float | None,
     **declarations: Any,
 ) -> None:
@@ -161,7 +168,7 @@ def initialize_site(
         member = replace(member, max_wait_hours=max_wait_hours)
         print_progress(OPTIONAL_EXPOSURE)
     validate_new_calendar(member)
-    path = create_site(Organization(directory), topology, member, image_directory)
+    path = create_site(Organization(directory), topology, member, image_directory, image_buckets)
     _print_created(path, compute_fingerprint(read_toml(path, Member)))
 
 

@@ -9,7 +9,7 @@ import re
 from collections.abc import Iterator, Mapping
 from datetime import timedelta
 from pathlib import Path
-from typing import TYPE_CHECKING, Protocol, Self
+from typing import TYPE_CHECKING, NamedTuple, Protocol, Self
 
 import msgspec
 from obstore import exceptions
@@ -19,10 +19,30 @@ from fedlabel.errors import ForbiddenError, InvalidInputError, NotFoundError, Un
 from fedlabel.storage.node.files import PRIVATE_MODE, write_file
 
 if TYPE_CHECKING:
+    from obstore import ObjectMeta
     from obstore.store import ClientConfig, S3Config
 
 _URL_SCHEME = re.compile(r"[A-Za-z][A-Za-z0-9+.-]*://")
 _S3_URL = re.compile(r"s3://(?P<bucket>[a-z0-9][a-z0-9.-]{1,61}[a-z0-9])(?:/(?P<prefix>.*))?")
+_DIRECT_CONNECTION: "ClientConfig" = {
+    "proxy_url": "http://proxy.invalid",
+    "proxy_excludes": "*,0.0.0.0/0,::/0",
+}
+"""Frames never pass the outbound proxy. obstore obeys HTTPS_PROXY unless it is given a proxy."""
+_PAGE_SIZE = 1000
+"""The most that S3 lists in one response."""
+
+
+class ObjectInfo(NamedTuple):
+    name: str
+    size: int
+    version: str
+    """It changes when the content does."""
+
+    @classmethod
+    def from_metadata(cls, metadata: "ObjectMeta") -> Self:
+        version = metadata["e_tag"] or metadata["last_modified"].isoformat()
+        return cls(metadata["path"], metadata["size"], version)
 
 
 class S3Settings(msgspec.Struct, frozen=True):
@@ -73,8 +93,10 @@ class ObjectStore(Protocol):
 
 
 def _check_name(name: str) -> str:
-    if "\0" in name or {"", ".", ".."}.intersection(name.split("/")):
-        raise InvalidInputError(f"object name {name!r} has an empty, '.' or '..' component")
+    if re.search(r"[\0-\x1f\x7f]", name) or {"", ".", ".."}.intersection(name.split("/")):
+        raise InvalidInputError(
+            f"object name {name!r} has a control character, or an empty, '.' or '..' component"
+        )
     return name
 
 
@@ -105,10 +127,16 @@ class DirectoryStore:
         return sizes
 
 
+def parse_bucket_url(url: str) -> tuple[str, str | None]:
+    """Return the bucket and the prefix."""
+    if not (match := _S3_URL.fullmatch(url.rstrip("/"))):
+        raise InvalidInputError(f"{url!r} is not of the form s3://BUCKET/PREFIX")
+    return match["bucket"], match["prefix"] and _check_name(match["prefix"])
+
+
 class BucketStore:
     def __init__(self, url: str, settings: S3Settings) -> None:
-        if not (match := _S3_URL.fullmatch(url.rstrip("/"))):
-            raise InvalidInputError(f"{url!r} is not of the form s3://BUCKET/PREFIX")
+        bucket, prefix = parse_bucket_url(url)
         if not (settings.access_key_id and settings.secret_access_key):
             raise InvalidInputError(f"{url} needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
         config: S3Config = {
@@ -117,7 +145,7 @@ class BucketStore:
             "region": settings.region,
         }
         timeout = timedelta(seconds=settings.timeout_seconds)
-        options: ClientConfig = {"timeout": timeout}
+        options: ClientConfig = {"timeout": timeout, **_DIRECT_CONNECTION}
         if settings.session_token:
             config["session_token"] = settings.session_token
         if settings.endpoint:
@@ -130,8 +158,8 @@ class BucketStore:
         self.url = url
         with self._translate_errors("open"):
             self._store = S3Store(
-                match["bucket"],
-                prefix=match["prefix"] and _check_name(match["prefix"]),
+                bucket,
+                prefix=prefix,
                 config=config,
                 client_options=options,
                 retry_config={"max_retries": 2, "retry_timeout": timeout},
@@ -169,6 +197,16 @@ class BucketStore:
         with self._translate_errors("list"):
             items = self._store.list(_check_name(directory) if directory else None).collect()
         return {item["path"]: item["size"] for item in items}
+
+    def describe_object(self, name: str) -> ObjectInfo:
+        with self._translate_errors(f"find {name} in"):
+            return ObjectInfo.from_metadata(self._store.head(_check_name(name)))
+
+    def iterate_pages(self, after: str | None = None) -> Iterator[list[ObjectInfo]]:
+        """Yield all objects whose names sort after `after`, without holding them all in memory."""
+        with self._translate_errors("list"):
+            for page in self._store.list(offset=after or None, chunk_size=_PAGE_SIZE):
+                yield list(map(ObjectInfo.from_metadata, page))
 
 
 def open_object_store(location: str | Path, settings: S3Settings | None = None) -> ObjectStore:

@@ -1,18 +1,43 @@
 """Sends the features of image files to a site."""
 
-from collections.abc import Iterator, Sequence
-from pathlib import Path
+from collections.abc import Iterator, Mapping, Sequence
+from pathlib import Path, PurePath
+from typing import TypeVar
 
 import msgspec
 
 from fedlabel.cli.extractor_options import ImageOptions
-from fedlabel.cli.ingestion.uploader import Uploader
+from fedlabel.cli.ingestion.uploader import Uploader, UploadRecorder
 from fedlabel.cli.input_files import IMAGE_SUFFIXES, find_common_directory
 from fedlabel.cli.output import print_progress
 from fedlabel.cli.rows import print_rejections
-from fedlabel.client import Client
+from fedlabel.client import Client, JsonObject
 from fedlabel.storage.tables.chunk import normalize_name
 from fedlabel.storage.tables.frames import FrameBatch, IngestResult
+
+K = TypeVar("K", Path, str)
+
+
+def list_guarded_classes(options: ImageOptions, session: JsonObject) -> set[str]:
+    """Return the names that a group's directory may not have."""
+    return set() if options.group_by else set(map(normalize_name, session["classes"]))
+
+
+def refuse_class_groups(
+    recorder: UploadRecorder, class_names: set[str], group_ids: Mapping[K, str | None]
+) -> list[K]:
+    """A group cannot be changed after its upload, and a whole class would get one label."""
+    reasons = {
+        image: f"the directory {group_id!r} has the name of a class, but its images would be "
+        "one group with one label. Give --group-by none if each image shows another pack, or "
+        "--group-by directory to keep the group"
+        for image, group_id in group_ids.items()
+        if group_id and normalize_name(PurePath(image).parent.name) in class_names
+    }
+    for reason in dict.fromkeys(reasons.values()):
+        print_progress(f"Not ingested: {reason}.")
+    recorder.failed_files.update(reasons.items())
+    return list(reasons)
 
 
 class ImageUploader(Uploader):
@@ -22,7 +47,7 @@ class ImageUploader(Uploader):
         super().__init__(client)
         session = client.get_session()
         self._reader = options.create_site_reader(paths, session)
-        self._class_names = () if options.group_by else set(map(normalize_name, session["classes"]))
+        self._class_names = list_guarded_classes(options, session)
         top_directory, served = find_common_directory(paths), session.get("image_directory")
         if not (served and (options.image_root or top_directory.is_relative_to(served))):
             print_progress(
@@ -33,21 +58,6 @@ class ImageUploader(Uploader):
     def add_former_target(self, link: Path, target: Path) -> None:
         if link in self._reader.top_links:
             self._reader = self._reader._replace(top_links=self._reader.top_links | {target})
-
-    def _refuse_class_directories(self, paths: Sequence[Path]) -> list[Path]:
-        """A group cannot be changed after its upload, and a whole class would get one label."""
-        reasons = {
-            path: f"the directory {group_id!r} has the name of a class, but its images would be "
-            "one group with one label. Give --group-by none if each image shows another pack, or "
-            "--group-by directory to keep the group"
-            for path in paths
-            if normalize_name(path.parent.name) in self._class_names
-            and (group_id := self._reader.get_group_id(path.parent))
-        }
-        for reason in dict.fromkeys(reasons.values()):
-            print_progress(f"Not ingested: {reason}.")
-        self.failed_files |= reasons
-        return list(reasons)
 
     def _warn_of_linked_directories(self, paths: Sequence[Path]) -> None:
         root = self._reader.root_directory
@@ -61,7 +71,10 @@ class ImageUploader(Uploader):
 
     def upload_files(self, paths: Sequence[Path]) -> Iterator[Sequence[Path]]:
         self._warn_of_linked_directories(paths)
-        if refused_paths := self._refuse_class_directories(paths):
+        directories = {path.parent for path in paths}
+        group_ids = {directory: self._reader.get_group_id(directory) for directory in directories}
+        groups = {path: group_ids[path.parent] for path in paths}
+        if refused_paths := refuse_class_groups(self, self._class_names, groups):
             yield refused_paths
         paths, done_count = [path for path in paths if path not in self.failed_files], 0
         for batch_paths, batch, failures in self._reader.read_batches(paths):
@@ -73,13 +86,13 @@ class ImageUploader(Uploader):
             if len(batch):
                 settings = self._reader.extractor.settings
                 reply = self._client.upload_frames(batch.encode_parquet(), extractor=settings)
-                name = f"{done_count:,} of {len(paths):,} images ({_describe_groups(batch)})"
+                name = f"{done_count:,} of {len(paths):,} images ({describe_groups(batch)})"
                 self._record_result(name, result := msgspec.convert(reply, IngestResult))
                 print_rejections(result)
             yield batch_paths
 
 
-def _describe_groups(batch: FrameBatch) -> str:
+def describe_groups(batch: FrameBatch) -> str:
     assert batch.group_ids is not None
     group_count = len(batch.group_ids.drop_null().unique())
     return f"{group_count:,} groups, {batch.group_ids.null_count:,} without a group"

@@ -21,36 +21,19 @@ def format_counts(result: IngestResult) -> str:
     )
 
 
-class Uploader(ABC):
-    suffixes: tuple[str, ...]
-
+class UploadRecorder:
     def __init__(self, client: Client) -> None:
         self._client = client
         self.total = IngestResult()
         self.rejections: list[dict[str, object]] = []
         """The first rejected rows, each with its `file`."""
-        self.failed_files: dict[Path, str] = {}
-        self.expected_versions: Mapping[Path, FileVersion] = {}
-        """A listed file is uploaded only if it still has this version once it is read."""
+        self.failed_files: dict[Path | str, str] = {}
+        """The reason for each path or URL."""
 
-    @abstractmethod
-    def upload_files(self, paths: Sequence[Path]) -> Iterator[Sequence[Path]]:
-        """Yield the paths of each finished request. An invalid file does not stop the others."""
-
-    def add_former_target(self, link: Path, target: Path) -> None:  # noqa: B027
-        """Treat the files below `target` as if `link` still led there."""
-
-    def record_failure(self, path: Path, reason: str) -> None:
+    def record_failure(self, path: Path | str, reason: str) -> None:
         if self.failed_files.get(path) != reason:
             print_progress(f"{click.format_filename(path)}: {reason}")
         self.failed_files[path] = reason
-
-    def _has_changed(self, path: Path) -> bool:
-        expected = self.expected_versions.get(path)
-        try:
-            return expected is not None and get_file_version(path) != expected
-        except OSError:  # The next poll reports the cause.
-            return True
 
     def _record_result(self, name: str, result: IngestResult) -> None:
         self.total += result
@@ -61,3 +44,28 @@ class Uploader(ABC):
         rejections = result.rejections[: MAX_REPORTED_REJECTIONS - len(self.rejections)]
         name = click.format_filename(path)
         self.rejections += [{"file": name, **msgspec.structs.asdict(row)} for row in rejections]
+
+
+class Uploader(UploadRecorder, ABC):
+    """Of local files."""
+
+    suffixes: tuple[str, ...]
+
+    def __init__(self, client: Client) -> None:
+        super().__init__(client)
+        self.expected_versions: Mapping[Path, FileVersion] = {}
+        """A listed file is uploaded only if it still has this version once it is read."""
+
+    @abstractmethod
+    def upload_files(self, paths: Sequence[Path]) -> Iterator[Sequence[Path]]:
+        """Yield the paths of each finished request. An invalid file does not stop the others."""
+
+    def add_former_target(self, link: Path, target: Path) -> None:
+        """Treat the files below `target` as if `link` still led there."""
+
+    def _has_changed(self, path: Path) -> bool:
+        expected = self.expected_versions.get(path)
+        try:
+            return expected is not None and get_file_version(path) != expected
+        except OSError:  # The next poll reports the cause.
+            return True

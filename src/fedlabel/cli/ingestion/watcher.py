@@ -19,6 +19,17 @@ _MAX_POLL_FILE_COUNT = 32_768
 _MAX_RETRY_SECONDS = 86_400
 
 
+@contextlib.contextmanager
+def report_temporary_error(interval_seconds: float) -> Iterator[None]:
+    """End the block at an error. Only one that no retry can cure is raised."""
+    try:
+        yield
+    except (ForbiddenError, ConflictError):
+        raise
+    except FedlabelError as error:
+        print_progress(f"Retrying in {interval_seconds:g} s: {error}")
+
+
 @dataclass(frozen=True)
 class Watcher:
     index: FileIndex
@@ -33,17 +44,13 @@ class Watcher:
                 time.sleep(self.interval_seconds)
 
     def run_poll(self) -> bool:
-        """Return whether more files are due. Only an error that no retry can cure is raised."""
+        """Return whether more files are due."""
         self.scanner.poll_changes()
         files = self.index.list_due_files(self.clock(), _MAX_POLL_FILE_COUNT)
-        try:
+        with report_temporary_error(self.interval_seconds):
             self._upload_files(files)
-        except (ForbiddenError, ConflictError):
-            raise
-        except FedlabelError as error:
-            print_progress(f"Retrying in {self.interval_seconds:g} s: {error}")
-            return False
-        return len(files) == _MAX_POLL_FILE_COUNT
+            return len(files) == _MAX_POLL_FILE_COUNT
+        return False
 
     def _upload_files(self, files: Sequence[FileRecord]) -> None:
         """A read error can be temporary, so a failed file is retried after 1, 2, 4... intervals."""

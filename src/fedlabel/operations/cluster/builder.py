@@ -66,6 +66,7 @@ class ClusterBuilder:
             feature_order_file=self._directory / "feature-order.bin",
             transcript_file=transcript_file if has_transcript else None,
             image_directory=self._spec.image_directory if config.role == Role.SITE_SERVER else None,
+            image_buckets=self._spec.image_buckets if config.role == Role.SITE_SERVER else (),
             is_local_cluster=True,
         )
 

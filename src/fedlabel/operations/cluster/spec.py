@@ -50,6 +50,7 @@ class ClusterSpec:
     """Makes each coordinator append its messages to its `NodeConfig.transcript_file`."""
     image_directory: Path | None = None
     """The `NodeConfig.image_directory` of every site server."""
+    image_buckets: tuple[str, ...] = ()
 
 
 class Service(msgspec.Struct, omit_defaults=True):

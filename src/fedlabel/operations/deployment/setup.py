@@ -28,11 +28,14 @@ def write_client_file(organization: Organization, operator_token: str) -> Path:
 
 
 def _create_organization(
-    organization: Organization, topology: Topology, image_directory: Path | None = None
+    organization: Organization,
+    topology: Topology,
+    image_directory: Path | None = None,
+    image_buckets: tuple[str, ...] = (),
 ) -> list[NodeConfig]:
     token = generate_token()
     configs = [
-        replace(config, image_directory=image_directory)
+        replace(config, image_directory=image_directory, image_buckets=image_buckets)
         for config in organization.plan_nodes(topology, token)
     ]
     organization.create_authority(topology.node_prefix)
@@ -44,10 +47,14 @@ def _create_organization(
 
 
 def create_site(
-    organization: Organization, topology: Topology, member: Member, image_directory: Path | None
+    organization: Organization,
+    topology: Topology,
+    member: Member,
+    image_directory: Path | None,
+    image_buckets: tuple[str, ...] = (),
 ) -> Path:
     """Return the public file that holds `member` with the site's new public keys."""
-    configs = _create_organization(organization, topology, image_directory)
+    configs = _create_organization(organization, topology, image_directory, image_buckets)
     member = replace(
         member,
         masking_key=create_masking_key(configs),

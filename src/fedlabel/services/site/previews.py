@@ -3,14 +3,13 @@
 import functools
 import io
 import math
-from pathlib import Path
 from typing import Literal, cast
 
 import msgspec
 import numpy as np
 from PIL import Image
 
-from fedlabel.storage.images.decoding import read_pixels
+from fedlabel.storage.images.decoding import ImageFile, read_pixels
 from fedlabel.storage.images.scaling import compute_display_range, find_extremes, mask_dead_samples
 
 _JPEG_QUALITY = 92
@@ -28,9 +27,9 @@ class PreviewMetadata(msgspec.Struct, frozen=True):
     """It also covers single pixels, unless they are dead."""
 
 
-def create_preview(path: Path, max_side: int) -> tuple[PreviewMetadata, bytes]:
-    """Return the image in `path`, with at most `max_side` pixels on each side."""
-    pixels = read_pixels(path, accepts_palette=True)
+def create_preview(source: ImageFile, max_side: int) -> tuple[PreviewMetadata, bytes]:
+    """Return the image in `source`, with at most `max_side` pixels on each side."""
+    pixels = read_pixels(source, accepts_palette=True)
     if pixels.ndim == 2:
         return _encode_samples(pixels, max_side)
     return _encode_colors(Image.fromarray(pixels), max_side)

@@ -43,6 +43,7 @@ class Session(msgspec.Struct, frozen=True, omit_defaults=True):
     image_directory: str | None = None
     """Only for an operator or a camera, whose frame ids are relative to it."""
     feature_names: tuple[str, ...] = ()
+    image_buckets: tuple[str, ...] = ()
 
 
 class AccountItem(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -125,6 +126,7 @@ class CommonApi:
             extractor=federation.extractor,
             image_directory=str(directory) if directory else None,
             feature_names=federation.feature_names,
+            image_buckets=self._config.image_buckets if account.role in CAMERA else (),
         )
 
     @endpoint("GET", "/v1/accounts", OPERATOR)

@@ -1,6 +1,8 @@
 """Decodes an image file of bounded size, for the extractor and for the labeling page."""
 
-from pathlib import Path
+import contextlib
+from collections.abc import Iterator
+from typing import BinaryIO, Literal, Protocol
 
 import imagecodecs
 import numpy as np
@@ -20,47 +22,69 @@ _MAX_SIDE = 65_535
 _CONVERSION_ADVICE = "export each frame's temperatures as a 16-bit or float TIFF file"
 
 
-def read_pixels(path: Path, *, accepts_palette: bool = False) -> np.ndarray:
+class ImageFile(Protocol):
+    """A `Path`, or a downloaded object."""
+
+    @property
+    def name(self) -> str: ...
+
+    def open(self, mode: Literal["rb"]) -> BinaryIO: ...
+
+
+def read_content(source: ImageFile) -> bytes:
+    with source.open("rb") as stream:
+        return stream.read()
+
+
+@contextlib.contextmanager
+def _open_image(source: ImageFile) -> Iterator[Image.Image]:
+    with source.open("rb") as stream, Image.open(stream, formats=_PILLOW_FORMATS) as image:
+        yield image
+
+
+def read_pixels(source: ImageFile, *, accepts_palette: bool = False) -> np.ndarray:
     """Return the upright image as uint8 `[H, W]` or `[H, W, 3]`, or as wider `[H, W]` samples.
 
     Those are uint16, or float32 with NaN for missing pixels. With `accepts_palette`, a radiometric
     JPEG with unreadable temperatures gives the camera's rendering instead of an error.
     """
     try:
-        with path.open("rb") as file:
+        with source.open("rb") as file:
             header = file.read(_PNG_BIT_DEPTH_OFFSET + 1)
         if header.startswith(_TIFF_SIGNATURES):
-            return _apply_orientation(*_read_tiff(path))
-        return _apply_orientation(*_read_other_format(path, header, accepts_palette))
+            return _apply_orientation(*_read_tiff(source))
+        return _apply_orientation(*_read_other_format(source, header, accepts_palette))
     except InvalidInputError:
         raise
     except Image.DecompressionBombError as error:
         raise InvalidInputError(
-            f"{path.name} has over {_MAX_PIXEL_COUNT:,} pixels, or over {_MAX_SIDE:,} on one side"
+            f"{source.name} has over {_MAX_PIXEL_COUNT:,} pixels, or over {_MAX_SIDE:,} on one side"
         ) from error
     except (FileNotFoundError, PermissionError) as error:
-        raise InvalidInputError(f"cannot open {path.name}: {error.strerror}") from error
+        raise InvalidInputError(f"cannot open {source.name}: {error.strerror}") from error
     except UnidentifiedImageError as error:
         raise InvalidInputError(
-            f"{path.name} is corrupt, or none of {', '.join(_PILLOW_FORMATS)}; for a CSV matrix "
+            f"{source.name} is corrupt, or none of {', '.join(_PILLOW_FORMATS)}; for a CSV matrix "
             f"or a camera's own format, {_CONVERSION_ADVICE}"
         ) from error
     except Exception as error:  # The decoders' errors have no other common base class.
-        raise InvalidInputError(f"{path.name} is corrupt or has an unsupported encoding") from error
+        raise InvalidInputError(
+            f"{source.name} is corrupt or has an unsupported encoding"
+        ) from error
 
 
-def _check_size(path: Path, width: int, height: int, frame_count: int) -> None:
+def _check_size(source: ImageFile, width: int, height: int, frame_count: int) -> None:
     if width * height > _MAX_PIXEL_COUNT or max(width, height) > _MAX_SIDE:
         raise Image.DecompressionBombError
     if frame_count > 1:
         raise InvalidInputError(
-            f"{path.name} is a sequence of {frame_count} frames or bands; save each as a file"
+            f"{source.name} is a sequence of {frame_count} frames or bands; save each as a file"
         )
 
 
-def _read_tiff(path: Path) -> tuple[np.ndarray, int]:
+def _read_tiff(source: ImageFile) -> tuple[np.ndarray, int]:
     """Return the largest image and its orientation. Smaller ones are thumbnails or overviews."""
-    with tifffile.TiffFile(path) as file:
+    with source.open("rb") as stream, tifffile.TiffFile(stream) as file:
         pages = [page.aspage() for page in file.pages]
         pages += [child.aspage() for page in pages for child in page.pages or ()]
         pages = [page for page in pages if not page.is_mask]
@@ -71,9 +95,9 @@ def _read_tiff(path: Path) -> tuple[np.ndarray, int]:
         # One image file directory can precede all frames of an ImageJ or MetaMorph stack.
         stack_sizes = [series.size // page.size for series in file.series if series.is_truncated]
         frame_count = max([areas.count(max(areas)) * band_count, *stack_sizes])
-        _check_size(path, page.imagewidth, page.imagelength, frame_count)
+        _check_size(source, page.imagewidth, page.imagelength, frame_count)
         if page.bitspersample <= 8 and page.sampleformat != tifffile.SAMPLEFORMAT.INT:
-            with Image.open(path) as image:
+            with _open_image(source) as image:
                 image.seek(index)
                 return _convert_to_bytes(image), 1  # Pillow applies a TIFF's orientation.
         samples = page.asarray(squeeze=False, maxworkers=1).reshape(page.shaped)[:, 0]
@@ -86,17 +110,19 @@ def _read_tiff(path: Path) -> tuple[np.ndarray, int]:
         return _merge_channels(samples, is_missing.all(axis=2)), page.tags.valueof("Orientation", 1)
 
 
-def _read_other_format(path: Path, header: bytes, accepts_palette: bool) -> tuple[np.ndarray, int]:
-    with Image.open(path, formats=_PILLOW_FORMATS) as image:
+def _read_other_format(
+    source: ImageFile, header: bytes, accepts_palette: bool
+) -> tuple[np.ndarray, int]:
+    with _open_image(source) as image:
         # The further images in a camera's JPEG file are previews.
         _check_size(
-            path, *image.size, 1 if image.format == "MPO" else getattr(image, "n_frames", 1)
+            source, *image.size, 1 if image.format == "MPO" else getattr(image, "n_frames", 1)
         )
         if image.format == "PNG":
-            with Image.open(path) as copy:
+            with _open_image(source) as copy:
                 copy.verify()  # The decoder ignores the checksums of the pixel data.
         if image.format == "WEBP":
-            check_webp_tail(image, path.read_bytes())
+            check_webp_tail(image, read_content(source))
         orientation = image.getexif().get(ExifTags.Base.Orientation, 1)
         if isinstance(image, JpegImagePlugin.JpegImageFile):
             try:
@@ -105,12 +131,12 @@ def _read_other_format(path: Path, header: bytes, accepts_palette: bool) -> tupl
             except (LookupError, ValueError, ArithmeticError) as error:
                 if not accepts_palette:
                     raise InvalidInputError(
-                        f"cannot read the temperatures in {path.name}, from the camera "
+                        f"cannot read the temperatures in {source.name}, from the camera "
                         f"{_get_camera_name(image)!r}; in its software, {_CONVERSION_ADVICE}"
                     ) from error
         if image.format == "PNG" and header[-1] == 16 and len(image.getbands()) > 1:
             # Pillow keeps only the high byte of each sample.
-            return _merge_channels(imagecodecs.png_decode(path.read_bytes())), orientation
+            return _merge_channels(imagecodecs.png_decode(read_content(source))), orientation
         if image.mode != "I;16":
             return _convert_to_bytes(image), orientation
         samples = np.asarray(image)

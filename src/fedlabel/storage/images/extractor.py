@@ -14,7 +14,7 @@ from PIL import Image
 from fedlabel.core.federation import ExtractorSettings
 from fedlabel.errors import InvalidInputError
 from fedlabel.learning.model.onnx_inference import create_session
-from fedlabel.storage.images.decoding import read_pixels
+from fedlabel.storage.images.decoding import ImageFile, read_pixels
 from fedlabel.storage.images.scaling import compute_display_range, scale_samples
 
 _POOLED_OUTPUT_NAMES = ("image_embeds", "pooler_output")
@@ -69,9 +69,9 @@ class Extractor:
         self._output_name = next((name for name in _POOLED_OUTPUT_NAMES if name in names), names[0])
         self.feature_count = len(self._run_model(np.zeros((*self.settings.image_size[::-1], 1))))
 
-    def compute_features(self, path: Path) -> np.ndarray:
+    def compute_features(self, file: ImageFile) -> np.ndarray:
         """Use one core, and one image for each run, so that no batch affects the result."""
-        return self._run_model(self._resize_image(read_pixels(path)))
+        return self._run_model(self._resize_image(read_pixels(file)))
 
     def _resize_image(self, pixels: np.ndarray) -> np.ndarray:
         """Return `[height, width, channels]` values from 0 to 1. Nothing is cropped."""

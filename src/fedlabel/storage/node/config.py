@@ -113,6 +113,8 @@ class NodeConfig(_Config, frozen=True):
     masking_key_file: Path | None = None
     image_directory: Path | None = None
     """The only directory from which a site server serves frame images."""
+    image_buckets: tuple[str, ...] = ()
+    """The only `s3://BUCKET/PREFIX` URLs below which it serves them."""
     initial_tokens: tuple[InitialToken, ...] = ()
     key_id: str = ""
     """Random. `keys rotate` replaces it, which invalidates every stored account."""

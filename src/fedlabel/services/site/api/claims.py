@@ -5,8 +5,9 @@ from datetime import datetime
 import msgspec
 
 from fedlabel.errors import NotFoundError, UnavailableError
-from fedlabel.services.site.api.images import ImageExecutor, resolve_image
+from fedlabel.services.site.api.images import ImageExecutor
 from fedlabel.services.site.api.services import SiteApi, SiteServices
+from fedlabel.services.site.image_sources import resolve_image
 from fedlabel.services.site.labels.assignments import list_ids, read_assignments
 from fedlabel.services.web.accounts import Account
 from fedlabel.services.web.documents import convert_time
@@ -86,9 +87,9 @@ class ClaimApi(SiteApi):
         return Page(claims, None)
 
     async def _is_image_missing(self, image_uri: str) -> bool:
-        directory = self._services.config.image_directory
+        sources = self._services.config.image_directory, self._services.config.image_buckets
         try:
-            await self._image_executor.run_call(resolve_image, directory, image_uri)
+            await self._image_executor.run_call(resolve_image, *sources, image_uri)
         except NotFoundError:
             return True
         except UnavailableError:

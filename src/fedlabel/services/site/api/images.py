@@ -1,52 +1,39 @@
-"""Frame images, which are served only from the configured directory."""
+"""Frame images, which are served only from the configured directory and buckets."""
 
 import asyncio
 import contextlib
 import functools
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 from typing import Annotated, TypeVar
-from urllib.parse import unquote
 
 import msgspec
 from urllib3 import encode_multipart_formdata
 
-from fedlabel.errors import FedlabelError, ForbiddenError, NotFoundError, UnavailableError
+from fedlabel.errors import FedlabelError, ForbiddenError, UnavailableError
 from fedlabel.services.site.api.services import SiteServices
+from fedlabel.services.site.image_sources import StoredImage, resolve_image
 from fedlabel.services.site.labels.assignments import read_assignments
 from fedlabel.services.site.previews import create_preview
 from fedlabel.services.site.slot_queue import list_next_assignment_ids
 from fedlabel.services.web.accounts import Account
 from fedlabel.services.web.concurrency import CoalescedRead
 from fedlabel.services.web.endpoints import EXPERT, OPERATOR, AssignmentId, Download, endpoint
+from fedlabel.storage.images.decoding import read_content
 
-MAX_IMAGE_BYTES = 128 * 1024**2
 _DECODER_THREAD_COUNT = 4
 _READ_TIMEOUT_SECONDS = 30.0
 _PREVIEW_SIDE = 1024
 _PREFETCH_COUNT = 36
 """A claim takes one of the 32 oldest queued frames."""
 _PREFETCH_DELAY_SECONDS = 0.1
-# SVG is absent because it can hold scripts.
-_IMAGE_TYPES = {
-    ".png": "image/png",
-    ".tif": "image/tiff",
-    ".tiff": "image/tiff",
-    ".jpg": "image/jpeg",
-    ".jpeg": "image/jpeg",
-    ".rjpg": "image/jpeg",
-    ".webp": "image/webp",
-    ".gif": "image/gif",
-    ".bmp": "image/bmp",
-}
 
 PixelCount = Annotated[int, msgspec.Meta(ge=256, le=8192)]
 T = TypeVar("T")
 
 
 class ImageExecutor:
-    """Threads that only access the image directory, whose calls block while its share is down."""
+    """Threads that only access the images, whose calls block while their storage is down."""
 
     def __init__(self, thread_count: int, timeout_seconds: float) -> None:
         self._executor = ThreadPoolExecutor(thread_count, "images")
@@ -59,44 +46,26 @@ class ImageExecutor:
                 return await asyncio.wrap_future(self._executor.submit(function, *arguments))
         except TimeoutError as error:
             raise UnavailableError(
-                f"the site's image directory did not respond within {self._timeout_seconds:g} s"
+                "the site's image directory or bucket did not respond within "
+                f"{self._timeout_seconds:g} s"
             ) from error
 
 
-def resolve_image(image_directory: Path | None, image_uri: str | None) -> Path:
-    """Return the file that a path or `file://` URI names, or raise `NotFoundError` with a cause."""
-    if image_uri is None:
-        raise NotFoundError("the frame has no image_uri")
-    if image_directory is None:
-        raise NotFoundError("this site has no image directory")
-    if image_uri.startswith("file://"):
-        image_uri = unquote(image_uri.removeprefix("file://"))
-    with contextlib.suppress(OSError, ValueError, RuntimeError):
-        path = (image_directory / image_uri).resolve(strict=True)
-        if path.is_relative_to(image_directory.resolve()) and path.is_file():
-            if path.suffix.lower() not in _IMAGE_TYPES:
-                raise NotFoundError(f"{image_uri} is not one of {', '.join(_IMAGE_TYPES)}")
-            if path.stat().st_size > MAX_IMAGE_BYTES:
-                raise NotFoundError(f"{image_uri} is larger than {MAX_IMAGE_BYTES >> 20} MiB")
-            return path
-    raise NotFoundError(f"{image_uri} is not in the site's image directory")
-
-
-def _encode_preview(path: Path, max_side: int) -> Download:
-    metadata, pixels = create_preview(path, max_side)
+def _encode_preview(image: StoredImage, max_side: int) -> Download:
+    metadata, pixels = create_preview(image.fetch_file(), max_side)
     fields = {"metadata": msgspec.json.encode(metadata)}
     return Download(*encode_multipart_formdata({**fields, "pixels": ("pixels", pixels)}))
 
 
 @functools.lru_cache(_PREFETCH_COUNT + 12)
-def _get_cached_preview(path: Path, _change_time_ns: int) -> Download:
-    return _encode_preview(path, _PREVIEW_SIDE)
+def _get_cached_preview(image: StoredImage) -> Download:
+    return _encode_preview(image, _PREVIEW_SIDE)
 
 
 class ImageApi:
     def __init__(self, services: SiteServices) -> None:
         self._queue = services.queue
-        self._directory = services.config.image_directory
+        self._config = services.config
         # A separate pool bounds the memory of decoded images, and cannot delay a round's threads.
         self._executor = ImageExecutor(_DECODER_THREAD_COUNT, _READ_TIMEOUT_SECONDS)
         self._store = services.store
@@ -137,12 +106,15 @@ class ImageApi:
             raise ForbiddenError(f"assignment {assignment_id} is not claimed by this expert")
         return assignment.frame.image_uri
 
+    def _resolve_image(self, image_uri: str | None) -> StoredImage:
+        return resolve_image(self._config.image_directory, self._config.image_buckets, image_uri)
+
     def _read_file(self, image_uri: str | None) -> Download:
-        path = resolve_image(self._directory, image_uri)
-        return Download(path.read_bytes(), _IMAGE_TYPES[path.suffix.lower()])
+        image = self._resolve_image(image_uri)
+        return Download(read_content(image.fetch_file()), image.media_type)
 
     def _read_preview(self, image_uri: str | None, max_side: int) -> Download:
-        path = resolve_image(self._directory, image_uri)
+        image = self._resolve_image(image_uri)
         if max_side == _PREVIEW_SIDE:
-            return _get_cached_preview(path, path.stat().st_ctime_ns)
-        return _encode_preview(path, max_side)
+            return _get_cached_preview(image)
+        return _encode_preview(image, max_side)
