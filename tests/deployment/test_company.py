@@ -350,6 +350,10 @@ def test_renewals_as_root_restart_no_node_and_leave_files_of_the_account(deploym
     for server in deployment.north.read_configs()[0].servers:
         certificate = ssl.get_server_certificate(("::1", server.address.port))
         assert chain_file.read_text().startswith(certificate)
+    headers = {"Authorization": f"Bearer {deployment.read_service('north')['operator_token']}"}
+    pools = urllib3.PoolManager(ca_certs=str(deployment.authority.root_file), headers=headers)
+    metrics = pools.request("GET", f"{deployment.url}/metrics").data.decode()
+    assert "\nfedlabel_company_certificate_expiry_timestamp_seconds " in metrics
     assert "company's certificate expires" in run_command("status", *options).stdout
     assert deployment.create_client("alliance").run_round()["state"] == "committed"
     assert pids.items() <= deployment.read_pids().items()

@@ -143,7 +143,7 @@ def test_site_serves_only_below_its_prefixes_and_takes_no_url_for_a_path(bucket,
         "https://storage.example/a.tif",
     ):
         with pytest.raises(NotFoundError):
-            resolve_image(tmp_path, served, uri)
+            pytest.fail(f"{uri} gave {resolve_image(tmp_path, served, uri)}")
     bucket.write_object("site/a.tif", encode_tiff(9))
     assert resolve_image(tmp_path, served, f"{bucket.url}/site/a.tif") != first_version
 
@@ -152,7 +152,7 @@ def test_site_serves_only_below_its_prefixes_and_takes_no_url_for_a_path(bucket,
 def test_bad_key_of_the_site_is_not_blamed_on_the_expert(bucket, monkeypatch, secret):
     write_images(bucket, "a.tif")
     monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", secret)
-    with pytest.raises(NotFoundError, match="AWS_SECRET_ACCESS_KEY|403"):
+    with pytest.raises(NotFoundError, match=r"AWS_SECRET_ACCESS_KEY|403"):
         resolve_image(None, [bucket.url], f"{bucket.url}/a.tif")
 
 

@@ -3,6 +3,8 @@
 import contextlib
 import fcntl
 import os
+import subprocess
+import tempfile
 from pathlib import Path
 
 from tests.support.commands import REPOSITORY
@@ -30,3 +32,15 @@ def install_nginx():
             )
             (directory / "complete").touch()
     return directory / "sbin/nginx"
+
+
+def install_prometheus():
+    """Return the directory of `prometheus` and `promtool`, which only Debian packages."""
+    with _lock_installation("prometheus") as directory:
+        if not directory.exists():
+            with tempfile.TemporaryDirectory(dir=directory.parent) as name:
+                subprocess.run(["apt-get", "download", "prometheus"], cwd=name, check=True)
+                (package,) = Path(name).glob("*.deb")
+                subprocess.run(["dpkg-deb", "--extract", package, name], check=True)
+                Path(name, "usr/bin").rename(directory)
+    return directory

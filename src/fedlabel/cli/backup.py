@@ -2,7 +2,7 @@
 
 import asyncio
 import dataclasses
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from datetime import UTC, datetime
 from pathlib import Path
 
@@ -10,7 +10,13 @@ import click
 import msgspec
 
 from fedlabel.cli.extractor_options import ImageOptions, image_options
-from fedlabel.cli.input_files import IMAGE_SUFFIXES, TABLE_SUFFIXES, require_files
+from fedlabel.cli.input_files import (
+    IMAGE_SUFFIXES,
+    PATH_OR_BUCKET,
+    TABLE_SUFFIXES,
+    require_files,
+    split_sources,
+)
 from fedlabel.cli.options import DIRECTORY, INPUT_FILE, organization_option, site_option
 from fedlabel.cli.output import print_progress, print_result
 from fedlabel.cli.site_servers import find_site_servers, save_operator_token
@@ -124,20 +130,29 @@ def restore(
 
 
 def _read_images(
-    config: NodeConfig, paths: tuple[Path, ...], files: list[Path], images: ImageOptions
+    config: NodeConfig,
+    paths: Sequence[Path],
+    files: list[Path],
+    images: ImageOptions,
+    url: str = "",
 ) -> Iterator[FrameBatch]:
     federation = watch_federation(config)()
-    reader = images.create_reader(
-        paths, federation.extractor, federation.feature_count, config.image_directory
-    )
+    settings = federation.extractor, federation.feature_count
+    if url:
+        from fedlabel.cli.ingestion.buckets import read_bucket_frames  # It loads the decoders.
+
+        batches = read_bucket_frames(url, images, *settings)
+    else:
+        reader = images.create_reader(paths, *settings, config.image_directory)
+        batches = reader._replace(top_directory=Path("/")).read_all(files)
     # Whether a directory was a group depended on the arguments of `ingest`, so retire both units.
-    for batch in reader._replace(top_directory=Path("/")).read_all(files):
+    for batch in batches:
         yield batch
         yield dataclasses.replace(batch, group_ids=None)
 
 
 @click.command("resume-uploads")
-@click.argument("paths", type=click.Path(exists=True, path_type=Path), nargs=-1)
+@click.argument("sources", metavar="[PATHS]...", type=PATH_OR_BUCKET, nargs=-1)
 @click.option(
     "--labels",
     type=INPUT_FILE,
@@ -153,7 +168,7 @@ def _read_images(
 @organization_option
 @site_option
 def resume(
-    paths: tuple[Path, ...],
+    sources: tuple[Path | str, ...],
     labels: tuple[Path, ...],
     no_files: bool,
     images: ImageOptions | None,
@@ -166,13 +181,21 @@ def resume(
     they are never used again. Older files do no harm, but leave out those that the site has never
     received.
     """
+    paths, url = split_sources(sources, images is not None)
     files = require_files(paths, IMAGE_SUFFIXES if images else TABLE_SUFFIXES) if paths else []
-    if no_files == bool(files or labels):
+    if no_files == bool(files or url or labels):
         raise InvalidInputError("give either the files that the site has lost or --no-files")
     config = find_site_servers(directory, site)[0]
-    image_batches = _read_images(config, paths, files, images) if images else ()
-    row_count = asyncio.run(resume_uploads(config, [] if images else files, labels, image_batches))
-    if images:
-        row_count -= len(files)  # `_read_images` yields each image twice.
+    image_batches = _read_images(config, paths, files, images, url) if images else ()
+    image_row_count = 0
+
+    def count_rows(batch: FrameBatch) -> FrameBatch:
+        nonlocal image_row_count
+        image_row_count += len(batch)
+        return batch
+
+    batches = map(count_rows, image_batches)
+    row_count = asyncio.run(resume_uploads(config, [] if images else files, labels, batches))
+    row_count -= image_row_count // 2  # `_read_images` yields each image twice.
     text = f"Retired the groups of {row_count:,} frames. {config.site} accepts uploads again."
     print_result({"retired_frame_count": row_count}, text)

@@ -13,6 +13,7 @@ from fedlabel.errors import FedlabelError
 
 # Command name -> ("module under fedlabel.cli:attribute", summary).
 COMMANDS = {
+    "alerts": ("alerts:export_alerts", "Write alert rules for Prometheus."),
     "alliance": ("alliance:alliance", "Rebuild a lost alliance store from the sites."),
     "audit": ("audit:audit", "Recompute a site's privacy spend, or run a privacy audit."),
     "backup": ("backup:backup", "Copy a running site's store and frames to a directory."),

@@ -93,7 +93,8 @@ class ObjectStore(Protocol):
 
 
 def _check_name(name: str) -> str:
-    if re.search(r"[\0-\x1f\x7f]", name) or {"", ".", ".."}.intersection(name.split("/")):
+    """SeaweedFS takes a backslash for a separator too, and resolves `..` beyond the prefix."""
+    if re.search(r"[\0-\x1f\x7f]", name) or {"", ".", ".."} & {*re.split(r"[/\\]", name)}:
         raise InvalidInputError(
             f"object name {name!r} has a control character, or an empty, '.' or '..' component"
         )

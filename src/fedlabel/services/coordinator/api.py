@@ -182,7 +182,7 @@ class CoordinatorApi:
     async def get_metrics(self) -> Download:
         """Return the status and this replica's request durations for Prometheus."""
         status = await self.get_status()
-        health_gauges = create_health_gauges(self.config, status.nodes)
+        health_gauges = await create_health_gauges(self.config, status.nodes)
         return render_metrics(create_gauges(status) + health_gauges)
 
     def _describe_round(self, summary: RoundSummary) -> Round:

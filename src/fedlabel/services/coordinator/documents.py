@@ -16,12 +16,13 @@ from fedlabel.services.web.metrics import (
     create_batch_gauges,
     create_gauge,
     create_labeled_gauge,
+    create_stall_metric,
     create_version_metric,
 )
 from fedlabel.services.web.model_list import ModelSummary
 from fedlabel.services.web.node_health import NodeHealth
 from fedlabel.services.web.outlook import Outlook
-from fedlabel.services.web.stalls import list_stall_warnings
+from fedlabel.services.web.stalls import list_stall_warnings, select_stalls
 
 _ABORT_NOTE = "No model was published, because the round was aborted."
 
@@ -141,7 +142,9 @@ def create_gauges(status: CoordinatorStatus) -> list[Metric]:
     site_versions = {site.name: site.versions for site in status.sites}
     connected = {site.name: site.is_connected for site in status.sites}
     waiting = {site.name: site.waiting_reason is not None for site in status.sites}
+    reasons = {site.name: site.waiting_reason for site in status.sites if site.waiting_reason}
     return [
+        create_stall_metric(select_stalls(reasons)),
         create_gauge("round_index", "The running or the last round.", round_index),
         create_gauge("round_running", "1 while a round is running.", is_running),
         create_gauge("rounds_paused", "1 while rounds are paused.", status.schedule.is_paused),

@@ -35,6 +35,7 @@ from fedlabel.services.web.link_messages import (
     MAX_MESSAGE_BYTES,
     MessageSocket,
 )
+from fedlabel.services.web.metrics import UNANSWERED_REQUESTS
 from fedlabel.services.web.stalls import OVERDUE_SECONDS, select_stalls
 from fedlabel.storage.node.clock import Clock
 from fedlabel.storage.node.tls import identify_site
@@ -226,6 +227,7 @@ class WebSocketSiteLink:
                         self._update_preference(connection, request, reply)
                         for other in attempts.values():
                             if other.is_responsive and not other.is_progressing(timeout_seconds):
+                                UNANSWERED_REQUESTS.inc()
                                 logger.warning(
                                     "server %r of site %r sent heartbeats but no reply for %.0f s",
                                     *(other.server_name, site_name, timeout_seconds),

@@ -19,6 +19,15 @@ REQUEST_SECONDS = prometheus_client.Histogram(
     ["method", "route", "status"],
     buckets=(0.005, 0.01, 0.025, 0.1, 0.25, 1, 5, 60),
 )
+FAILED_REPLIES = prometheus_client.Counter(
+    "fedlabel_failed_replies", "Requests of a coordinator that this site server could not answer."
+)
+UNANSWERED_REQUESTS = prometheus_client.Counter(
+    "fedlabel_unanswered_requests", "Requests that a site's other server had to answer."
+)
+IMAGE_OUTAGES = prometheus_client.Counter(
+    "fedlabel_image_outages", "Reads that the image directory or bucket did not answer."
+)
 
 
 def create_gauge(name: str, description: str, value: float | None) -> Metric:
@@ -71,6 +80,13 @@ def create_batch_gauges(batch: BatchStatus | None) -> list[Metric]:
             "clock_jump_seconds", "Unusual change of time.", batch.clock_jump_seconds or 0
         ),
     ]
+
+
+def create_stall_metric(reasons_by_site: Mapping[str, str]) -> Metric:
+    metric = InfoMetricFamily("fedlabel_round_stall", "Why the round waits.", labels=["site"])
+    for site, reason in reasons_by_site.items():
+        metric.add_metric([site], {"reason": reason})
+    return metric
 
 
 def create_version_metric(versions_by_party: Mapping[str, Versions | None]) -> Metric:

@@ -1,6 +1,7 @@
 """Probes the servers and store members of this node's own organization."""
 
 import asyncio
+import shutil
 import ssl
 import time
 from collections.abc import Iterator
@@ -21,7 +22,7 @@ from fedlabel.storage.node.tls import (
     find_api_files,
     read_expiry_time,
 )
-from fedlabel.storage.store.gateway import StoreFullError
+from fedlabel.storage.store.gateway import StoreFullError, open_gateway
 
 _PROBE_TIMEOUT = aiohttp.ClientTimeout(total=1.0)
 _CERTIFICATE_WARNING_DAYS = 30
@@ -100,10 +101,20 @@ async def probe_nodes(config: NodeConfig) -> list[NodeHealth]:
         return await asyncio.gather(*(_probe_node(*target) for target in targets))
 
 
-def create_health_gauges(config: NodeConfig, nodes: list[NodeHealth]) -> list[Metric]:
+async def _read_store_term(config: NodeConfig) -> int:
+    """Each election raises Raft's term."""
+    async with open_gateway(config) as gateway:
+        body = await gateway.call("/v3/kv/range", {"key": b"probe", "serializable": True})
+    return int(msgspec.json.decode(body)["header"]["raft_term"])
+
+
+async def create_health_gauges(config: NodeConfig, nodes: list[NodeHealth]) -> list[Metric]:
     states = {node.name: node.is_healthy for node in nodes}
     expiry_time = read_expiry_time(config.tls).timestamp()
+    disk = await asyncio.to_thread(shutil.disk_usage, config.data_directory)
     return [
+        create_gauge("disk_free_ratio", "Of this replica's disk.", disk.free / max(1, disk.total)),
+        create_gauge("store_term", "Rises with each election.", await _read_store_term(config)),
         create_labeled_gauge("node_healthy", "1 if the node passes its check.", "node", states),
         create_gauge("store_full", "1 at the quota.", any(node.is_full for node in nodes)),
         create_gauge("certificate_expiry_timestamp_seconds", "Of this replica.", expiry_time),

@@ -19,6 +19,7 @@ from fedlabel.services.site.slot_queue import list_next_assignment_ids
 from fedlabel.services.web.accounts import Account
 from fedlabel.services.web.concurrency import CoalescedRead
 from fedlabel.services.web.endpoints import EXPERT, OPERATOR, AssignmentId, Download, endpoint
+from fedlabel.services.web.metrics import IMAGE_OUTAGES
 from fedlabel.storage.images.decoding import read_content
 
 _DECODER_THREAD_COUNT = 4
@@ -44,7 +45,11 @@ class ImageExecutor:
         try:
             async with asyncio.timeout(self._timeout_seconds):
                 return await asyncio.wrap_future(self._executor.submit(function, *arguments))
+        except UnavailableError:
+            IMAGE_OUTAGES.inc()
+            raise
         except TimeoutError as error:
+            IMAGE_OUTAGES.inc()
             raise UnavailableError(
                 "the site's image directory or bucket did not respond within "
                 f"{self._timeout_seconds:g} s"

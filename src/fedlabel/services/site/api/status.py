@@ -17,7 +17,7 @@ from fedlabel.services.site.api.warnings import (
 )
 from fedlabel.services.site.evaluation.quality import QualityReport, read_report
 from fedlabel.services.site.labels.assignments import LabelingCounts
-from fedlabel.services.site.labels.guards import WRITE_GUARDS
+from fedlabel.services.site.labels.guards import REGRESSION_KEY, WRITE_GUARDS
 from fedlabel.services.site.rounds.reports import ParticipantStatus, PrivacyReport
 from fedlabel.services.site.upload_totals import UploadTotals, read_upload_totals
 from fedlabel.services.web.concurrency import CoalescedRead
@@ -28,6 +28,7 @@ from fedlabel.services.web.metrics import (
     create_batch_gauges,
     create_gauge,
     create_labeled_gauge,
+    create_stall_metric,
     create_time_gauge,
     create_version_metric,
     render_metrics,
@@ -134,8 +135,10 @@ class StatusApi:
     async def get_metrics(self) -> Download:
         """Return the status and this replica's request durations for Prometheus."""
         status = await self.get_status()
-        health_gauges = create_health_gauges(self._services.config, status.nodes)
-        return render_metrics(_create_gauges(status) + health_gauges)
+        health_gauges = await create_health_gauges(self._services.config, status.nodes)
+        is_regressed = await self._services.store.get(REGRESSION_KEY) is not None
+        regression_gauge = create_gauge("store_regressed", "1 until a restore.", is_regressed)
+        return render_metrics([*_create_gauges(status), *health_gauges, regression_gauge])
 
 
 def _create_gauges(status: SiteStatus) -> list[Metric]:
@@ -166,6 +169,8 @@ def _create_gauges(status: SiteStatus) -> list[Metric]:
         create_labeled_gauge("uploaded_rows", "Rows of those uploads.", "outcome", rows),
         create_time_gauge("last_upload", "End of the last upload.", uploads.last_upload_at),
         create_gauge("round_stalled", "1 if a site blocks the round.", bool(status.stalled_sites)),
+        create_stall_metric(status.stalled_sites),
+        create_gauge("uploads_suspended", "1 until they are resumed.", bool(pool.suspension)),
         create_gauge("pool_frames", "Frames in the pool.", pool.frame_count),
         create_gauge("pool_bytes", "Size of one replica of the pool.", pool.byte_count),
         create_labeled_gauge("shards", "Shards of the pool.", "state", shards),

@@ -42,6 +42,7 @@ from fedlabel.services.web.link_messages import (
     MAX_MESSAGE_BYTES,
     MessageSocket,
 )
+from fedlabel.services.web.metrics import FAILED_REPLIES
 from fedlabel.storage.node.config import NodeConfig
 from fedlabel.storage.node.proxies import find_proxy
 from fedlabel.storage.node.timeline import start_timeline, take_activity_seconds
@@ -249,6 +250,7 @@ class Uplink:
                 log_timing(ReplyTiming(describe_request(call.request), arrival_time, seconds))
         except Exception as error:
             # Closing makes the coordinator fail over. It would otherwise wait for this answer.
+            FAILED_REPLIES.inc()
             logger.warning("cannot answer a request: %r", error)
             await socket.close()
 
