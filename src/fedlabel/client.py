@@ -1,7 +1,7 @@
 """The Python client of the site and coordinator HTTP APIs."""
 
 import time
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from datetime import datetime
 from pathlib import Path
 from typing import Any, Self
@@ -186,6 +186,17 @@ class Client:
         return self._call(
             "POST", "/v1/queue/cancellation", {"first_round_index": first_round_index}
         )
+
+    def request_labels(self, packs: Iterable[JsonObject]) -> JsonObject:
+        """Have the next draws queue `packs`, such as the `items` of `list_similar`.
+
+        Each needs a `group_id` or a `frame_id`. Each of the result's `items` may have a `refusal`.
+        """
+        items = [{name: pack.get(name) for name in ("group_id", "frame_id")} for pack in packs]
+        return self._call("POST", "/v1/queue/requests", {"items": items}, wait_seconds=90)
+
+    def list_requests(self) -> list[JsonObject]:
+        return list(self.iterate_items("/v1/queue/requests"))
 
     def list_assignments(self) -> list[JsonObject]:
         return list(self.iterate_items("/v1/assignments"))

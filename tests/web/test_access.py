@@ -65,6 +65,8 @@ SITE_ACCESS = COMMON_ACCESS | {
     "GET /v1/assignments/{assignment_id}/preview": OPERATOR | EXPERT,
     "GET /v1/claims": OPERATOR,
     "GET /v1/queue": READERS | EXPERT,
+    "GET /v1/queue/requests": OPERATOR,
+    "POST /v1/queue/requests": OPERATOR,
     "GET /v1/queue/cancellation": OPERATOR,
     "POST /v1/queue/cancellation": OPERATOR,
     "GET /v1/privacy": READERS,

@@ -13,6 +13,7 @@ from fedlabel.cli.options import (
     feature_names_option,
     image_directory_option,
     parse_names,
+    request_quota_option,
 )
 from fedlabel.cli.output import print_progress, print_result
 from fedlabel.core.federation import ExtractorSettings, TimingSettings
@@ -50,6 +51,7 @@ def _reject_changed_options(
         "sites": len(federation.members),
         "workers": len(local_cluster.find_nodes(Role.WORKER, federation.site_names[0])),
         "daily_label_budget": federation.daily_label_budget,
+        "daily_request_quota": federation.request_quota,
         "manual_rounds": federation.timing.manual_rounds,
         "image_directory": local_cluster.configs[server_name].image_directory,
     }
@@ -78,6 +80,7 @@ def _reject_changed_options(
     help="Workers per site.",
 )
 @click.option("--daily-label-budget", default=2000, help="Assignments per UTC day over all sites.")
+@request_quota_option
 @click.option(
     "--manual-rounds",
     is_flag=True,

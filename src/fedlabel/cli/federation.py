@@ -15,6 +15,7 @@ from fedlabel.cli.options import (
     feature_names_option,
     organization_option,
     parse_names,
+    request_quota_option,
 )
 from fedlabel.cli.output import print_result
 from fedlabel.core.federation import (
@@ -105,6 +106,7 @@ def _print_summary(
             else []
         ),
         f"Rounds:       {schedule}, {settings.daily_label_budget} labels a day",
+        f"Requests:     {settings.request_quota} packs a day for each site's `queue add`",
         f"Privacy:      epsilon {privacy.epsilon:g}, delta {privacy.delta:g}, "
         f"colluding sites at most {len(settings.members) - settings.honest_site_count}",
         *(
@@ -164,6 +166,7 @@ def federation() -> None:
 @pin_options
 @feature_names_option
 @click.option("--daily-label-budget", default=2000, help="Assignments per UTC day over all sites.")
+@request_quota_option
 @click.option("--epsilon", default=DEFAULT_PRIVACY.epsilon, help="The lifetime cap of a unit.")
 @click.option("--round-seconds", default=TimingSettings().round_seconds, help="The round period.")
 def create_file(
@@ -293,6 +296,14 @@ def set_extractor(file: Path, feature_count: int, extractor: ExtractorSettings |
     settings = replace(read_federation(file), extractor=extractor)
     check_feature_count(feature_count, settings.feature_count)
     _save_federation(file, settings)
+
+
+@federation.command("set-quota")
+@_file_argument
+@click.argument("count", type=int)
+def set_request_quota(file: Path, count: int) -> None:
+    """Let each site's `queue add` take COUNT slots a day. All sites reserve them, used or not."""
+    _save_federation(file, replace(read_federation(file), daily_request_quota=count))
 
 
 @federation.command("install")

@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import Any
 
 import click
+import msgspec
 
 from fedlabel.core.federation import MAX_SITE_COUNT, MIN_SITE_COUNT
 
@@ -69,6 +70,12 @@ def parse_names(text: str) -> tuple[str, ...]:
     return tuple(name.strip() for name in text.split(","))
 
 
+request_quota_option = click.option(
+    "--daily-request-quota",
+    type=int,
+    callback=lambda _, __, value: msgspec.UNSET if value is None else value,
+    help="Each site's packs a day for `queue add`. The default is 0, or 20 with manual rounds.",
+)
 feature_names_option = click.option(
     "--feature-names",
     type=parse_names,

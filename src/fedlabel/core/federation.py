@@ -13,6 +13,7 @@ from fedlabel.errors import InvalidInputError
 
 SECONDS_PER_DAY = 86_400
 _LEAD_SECONDS = 15
+_MANUAL_REQUEST_QUOTA = 20
 EPOCH_DATE = datetime.date(1970, 1, 1)
 MIN_SITE_COUNT = 3
 MAX_SITE_COUNT = 128
@@ -236,6 +237,10 @@ class Federation(_Settings, frozen=True, dict=True):
     former_class_names: dict[str, str] = {}
     """The current name of each renamed class."""
     learner_options: dict[str, float] = {}
+    # Off by default: every site pays for it with blank turns, used or not. It is equal at all
+    # sites, or extra labels would rule some out. See journal/operator-picks.md.
+    daily_request_quota: int | msgspec.UnsetType = msgspec.UNSET
+    """The packs that each site's operators may put before its experts in a day."""
     format_version: Literal[3] = 3
 
     def __hash__(self) -> int:
@@ -250,6 +255,7 @@ class Federation(_Settings, frozen=True, dict=True):
         _check_range("the number of classes", len(self.classes), 2, MAX_CLASS_COUNT)
         _check_range("feature_count", self.feature_count, 1, MAX_FEATURE_COUNT)
         _check_range("daily_label_budget", self.daily_label_budget, 1, 1_000_000)
+        _check_range("daily_request_quota", self.request_quota, 0, 100)
         _check_range("max_exclusive_share", self.max_exclusive_share, 0.001, 1)
         _check_unique("class names", list(self.classes))
         _check_unique("feature_names", list(self.feature_names))
@@ -281,6 +287,12 @@ class Federation(_Settings, frozen=True, dict=True):
     @functools.cached_property
     def staffed_members(self) -> tuple[Member, ...]:
         return tuple(member for member in self.members if member.has_experts)
+
+    @property
+    def request_quota(self) -> int:
+        if self.daily_request_quota is msgspec.UNSET:
+            return _MANUAL_REQUEST_QUOTA * self.timing.manual_rounds
+        return self.daily_request_quota
 
     @property
     def honest_site_count(self) -> int:

@@ -17,6 +17,9 @@ from fedlabel.core.mechanisms.slots import DayCounts
 from fedlabel.core.mechanisms.sums import CohortQuery, LabelQuery
 from fedlabel.core.state import PublicState
 
+RESERVED_BLANK = -2
+"""In `Draw.slot_rows`, a blank that a request could have taken. It uses the allowance."""
+
 
 class Draw(msgspec.Struct, frozen=True):
     """A site's result of a `DrawQuery`. With its commit, all `units` leave the pool for good."""

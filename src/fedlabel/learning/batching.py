@@ -9,9 +9,9 @@ import numpy as np
 from fedlabel.core.accounting import MAX_FILLER_WEIGHT
 from fedlabel.core.batches import Batch, Budget
 from fedlabel.core.federation import EPOCH_DATE, SECONDS_PER_DAY, Federation, Member
-from fedlabel.core.mechanisms.draw import Padding, SiteSlots
+from fedlabel.core.mechanisms.draw import MAX_SLOT_COUNT, Padding, SiteSlots
 from fedlabel.errors import InvalidInputError
-from fedlabel.learning import slot_plans
+from fedlabel.learning import reservations, slot_plans
 from fedlabel.learning.calendars import (
     compute_daily_slot_count,
     compute_slack_seconds,
@@ -39,6 +39,7 @@ class DrawPlan(NamedTuple):
     pick_count: float
     class_limit: float
     ordinary_count: int = 0
+    reserved_count: int = 0
 
 
 def validate_daily_budget(federation: Federation) -> None:
@@ -47,6 +48,7 @@ def validate_daily_budget(federation: Federation) -> None:
             f"daily_label_budget must be at least {site_count}, one label for each site with "
             f"experts, not {federation.daily_label_budget}"
         )
+    reservations.validate_request_quota(federation)
 
 
 def is_anyone_working(federation: Federation, time: int) -> bool:
@@ -96,6 +98,7 @@ def _divide_budget(federation: Federation, budget: Budget, shares: np.ndarray) -
     bound = budget.compute_claim_bound(dict(zip(names, counts.tolist(), strict=True)))
     if (spare_count := federation.daily_label_budget - bound) < 0:
         return None
+    shares = reservations.add_quota_shares(federation, shares)
     shortfalls = np.maximum(0, shares * (spare_count + counts.sum()) - counts)
     additions = spare_count * shortfalls / max(shortfalls.sum(), _EPSILON)
     return np.asarray(counts + additions + _EPSILON, int)
@@ -124,6 +127,9 @@ def _plan_filled_draw(federation: Federation, budget: Budget) -> DrawPlan | None
     plan = slot_plans.plan_filled_batch(federation)
     if (allowances := _divide_budget(federation, budget, plan.allowance_shares)) is None:
         return None
+    draw_count = slot_plans.count_daily_batches(federation, plan)
+    reserved_count = reservations.count_reserved_slots(federation, budget.draw_count, draw_count)
+    plan = plan._replace(slot_counts=np.minimum(plan.slot_counts + reserved_count, MAX_SLOT_COUNT))
     sites = [budget.get_site(site.name) for site in federation.staffed_members]
     # A claim that the allowance refuses would show the number of frames among earlier blanks.
     counts = np.array(
@@ -135,7 +141,10 @@ def _plan_filled_draw(federation: Federation, budget: Budget) -> DrawPlan | None
         return None
     weights = np.full(len(sites), MAX_FILLER_WEIGHT)
     draw = _create_plan(federation, "fillers", plan, allowances, allowances, weights)
-    return draw._replace(ordinary_count=slot_plans.count_ordinary_units(federation, plan))
+    return draw._replace(
+        ordinary_count=slot_plans.count_ordinary_units(federation, plan),
+        reserved_count=reserved_count,
+    )
 
 
 def _plan_blank_draw(
@@ -152,12 +161,15 @@ def _plan_blank_draw(
     planned = np.minimum(day_plan.allowance_shares * federation.daily_label_budget, capacities)
     remaining_count = total * min(1, (draw_allowances / planned).min()) - budget.frame_estimate
     count = min(remaining_count, max(MIN_PICK_COUNT, remaining_count / round_count))
+    draw_count = min(len(list_common_rounds(federation, budget.day)), total / MIN_PICK_COUNT)
+    reserved_count = reservations.count_reserved_slots(federation, budget.draw_count, draw_count)
     while count >= _MIN_LAST_PICK_COUNT:
         limit = day_plan.class_limit * count / total
-        slot_counts = slot_plans.count_round_slots(federation, count, limit)
+        slot_counts = slot_plans.count_round_slots(federation, count, limit) + reserved_count
         if np.all(slot_counts <= day_plan.slot_counts):
             plan = SlotPlan(count, limit, slot_counts, day_plan.allowance_shares)
-            return _create_plan(federation, "blanks", plan, allowances, draw_allowances)
+            draw = _create_plan(federation, "blanks", plan, allowances, draw_allowances)
+            return draw._replace(reserved_count=reserved_count)
         count *= 0.97
     return None
 

@@ -134,7 +134,8 @@ def _plan_final_query(state: PublicState, context: RoundContext) -> FinalQuery:
         return ConfirmationQuery()
     day, group_counts = state.budget.day, picks.group_counts if plan.padding == "fillers" else ()
     limits = compute_group_limits(state.get_federation(), plan.class_limit, group_counts)
-    return DrawQuery(plan.padding, plan.sites, day, picks.tails, picks.tail_counts, count, limits)
+    arguments = picks.tails, picks.tail_counts, count, limits, plan.reserved_count or msgspec.UNSET
+    return DrawQuery(plan.padding, plan.sites, day, *arguments)
 
 
 def count_expiry_gap_days(state: PublicState) -> int:

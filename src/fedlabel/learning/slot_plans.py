@@ -22,6 +22,7 @@ from fedlabel.learning.calendars import (
     get_daily_capacity,
     get_frame_seconds,
 )
+from fedlabel.learning.reservations import deduct_quota
 
 MIN_PICK_COUNT = 24
 """The size of a plan is only known to about 10, so small budgets pick in fewer rounds."""
@@ -82,6 +83,7 @@ def _compute_loads(federation: Federation, pick_count: float, class_limit: float
 @functools.lru_cache(maxsize=4)
 def plan_filled_batch(federation: Federation) -> SlotPlan:
     """Plan a batch whose spare slots take fillers. The smallest team needs most of a day for it."""
+    federation = deduct_quota(federation)
     members, shares = federation.staffed_members, compute_site_shares(federation)
     budget = federation.daily_label_budget
     capacities = np.array([compute_daily_slot_count(site, federation.timing) for site in members])
@@ -120,6 +122,7 @@ def plan_filled_batch(federation: Federation) -> SlotPlan:
 
 def count_daily_batches(federation: Federation, plan: SlotPlan) -> float:
     """Return how many batches with fillers the budget and the slowest site allow in a day."""
+    federation = deduct_quota(federation)
     members, timing = federation.staffed_members, federation.timing
     capacities = [compute_daily_slot_count(site, timing) for site in members]
     count = federation.daily_label_budget / plan.slot_counts.sum()
@@ -155,6 +158,7 @@ def plan_on_call_day(federation: Federation, round_count: int) -> SlotPlan:
 
     Its `slot_counts` are what each site can take in one round.
     """
+    federation = deduct_quota(federation)
     members, timing = federation.staffed_members, federation.timing
     budget = federation.daily_label_budget
     capacities = np.array(list(map(get_daily_capacity, members)))

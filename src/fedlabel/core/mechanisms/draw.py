@@ -51,6 +51,8 @@ class DrawQuery(_EmptyQuery, frozen=True, tag="draw"):
     """The expected picks of all sites. No promise and no privacy bound depends on it."""
     group_limits: tuple[int, ...] = ()
     """With fillers, a site's mean number of full-weight picks in each group from group 1 on."""
+    reserved_count: int | msgspec.UnsetType = msgspec.UNSET
+    """Those of each site's slots that its operators' requests can take."""
 
     @property
     def max_slot_count(self) -> int:
@@ -60,6 +62,7 @@ class DrawQuery(_EmptyQuery, frozen=True, tag="draw"):
         self.tails.validate()
         group_count = len(self.group_limits)
         require(group_count <= MAX_GROUP_COUNT, f"a draw cannot limit {group_count} groups")
+        require((self.reserved_count or 0) >= 0, "a draw cannot reserve a negative count")
         for name, site in self.sites.items():
             require(
                 0 < site.slot_count <= MAX_SLOT_COUNT

@@ -167,11 +167,14 @@ class FillerSearch:
             is_excess[np.flatnonzero(groups == group)[max(0, limit + shift) :]] = True
         return is_excess
 
-    def truncate_units(self, pick_count: int) -> Truncation:
-        """`pick_count` omits the excess picks, which rank between the others and the fillers."""
+    def truncate_units(self, pick_count: int, reserved_count: int = 0) -> Truncation:
+        """`pick_count` omits the excess picks, which rank between the others and the fillers.
+
+        The last `reserved_count` slots never have the full weight, so requests can take them.
+        """
         available_count = math.floor(max(map(self._count_available, (False, True))))
         count = max(0, min(self._slot_count, available_count, self._unit_count))
-        cutoff = count - self._noise.compute_cutoff_margin() + self._shift
+        cutoff = count - reserved_count - self._noise.compute_cutoff_margin() + self._shift
         return Truncation(count, max(0, min(cutoff, count, pick_count)), count)
 
     def _count_available(self, has_picks: bool) -> float:

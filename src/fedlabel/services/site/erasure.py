@@ -28,6 +28,7 @@ from fedlabel.services.site.labels.tombstones import (
     remove_erased_bodies,
     write_tombstones,
 )
+from fedlabel.services.site.queue.requests import delete_requests
 from fedlabel.services.web.concurrency import run_periodically
 from fedlabel.services.worker.client.erasure import PoolEraser
 from fedlabel.services.worker.erased_units import (
@@ -262,6 +263,7 @@ class Eraser:
         await add_index_part(self._store, index)
         await remove_held_out_rows(self._store, list(map(create_empty_frame, units)), index)
         await write_tombstones(self._store, units)
+        await delete_requests(self._store, units)
         await self._store.commit({}, {LAST_ERASURE_KEY: b""})
 
     async def _clean_workers(self, units: Sequence[int]) -> None:

@@ -20,6 +20,7 @@ from fedlabel.services.site.api.models import ModelApi
 from fedlabel.services.site.api.predictions import PredictionApi
 from fedlabel.services.site.api.quality import QualityApi
 from fedlabel.services.site.api.queue import QueueApi
+from fedlabel.services.site.api.requests import RequestApi
 from fedlabel.services.site.api.services import SiteServices
 from fedlabel.services.site.api.similar import SimilarApi
 from fedlabel.services.site.api.status import StatusApi
@@ -60,6 +61,7 @@ _API_CLASSES = (
     PredictionApi,
     DefectApi,
     SimilarApi,
+    RequestApi,
     StatusApi,
     ClaimApi,
     ImageApi,

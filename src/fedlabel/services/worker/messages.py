@@ -77,6 +77,7 @@ class CandidatesQuery(msgspec.Struct, frozen=True, tag="candidates"):
 
 class FramesQuery(msgspec.Struct, frozen=True, tag="frames"):
     units: np.ndarray
+    frame_hashes: np.ndarray | None = None
 
 
 SegmentQuery = (

@@ -14,7 +14,6 @@ from fedlabel.storage.pool.quantization import QuantizedFrames
 from fedlabel.storage.pool.score_bounds import bound_scores, compile_classifier
 from fedlabel.storage.pool.segment import Segment
 from fedlabel.storage.pool.simd import BLOCK_ROWS
-from fedlabel.storage.pool.text import expand_ranges
 
 _CHUNK_ROW_COUNT = 8192
 _SCORED_ROW = np.dtype([("unit", "u8"), ("score", "f8"), ("segment", "i8"), ("row", "i8")])
@@ -62,10 +61,7 @@ def iterate_chunks(
 ) -> Iterator[tuple[np.ndarray, np.ndarray, np.ndarray]]:
     """Yield the indexes, units and features of the rows in `view` of `units`, or of all units."""
     run_units, offsets = segment.run_units, segment.run_offsets
-    selected_rows = None
-    if units is not None:
-        starts, stops = run_units.searchsorted(units), run_units.searchsorted(units, "right")
-        selected_rows = expand_ranges(offsets[starts], offsets[stops])
+    selected_rows = None if units is None else segment.find_unit_rows(units)
     row_count = int(offsets[-1]) if selected_rows is None else len(selected_rows)
     for start in range(0, row_count, _CHUNK_ROW_COUNT):
         stop = min(start + _CHUNK_ROW_COUNT, row_count)

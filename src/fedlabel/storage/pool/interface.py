@@ -75,6 +75,10 @@ class DrawChance(msgspec.Struct, frozen=True, array_like=True):
     """The estimated number of the site's units whose `probability` was above 0."""
 
 
+NO_CHANCE = DrawChance(0.0, None, 0)
+"""That of a frame which an operator has requested."""
+
+
 class Frame(msgspec.Struct, frozen=True, gc=False):
     """One frame with its float32 features as they were uploaded."""
 
@@ -104,8 +108,13 @@ class Scan(Protocol):
     async def list_candidates(self, tails: Tails, salt: int, has_features: bool) -> Candidates:
         """Return the units of `tails`. The uint64 `salt` seeds the sampling hash."""
 
-    async def fetch_frames(self, units: np.ndarray) -> list[Frame]:
-        """Return the best frame of each of `units`, omitting excluded and unreachable ones."""
+    async def fetch_frames(
+        self, units: np.ndarray, frame_hashes: np.ndarray | None = None
+    ) -> list[Frame]:
+        """Return the best frame of each of `units`, omitting excluded and unreachable ones.
+
+        A nonzero value of `frame_hashes` selects its unit's frame with that id instead.
+        """
 
 
 class Pool(Protocol):

@@ -14,7 +14,7 @@ from fedlabel.storage.pool.hashing import (
 )
 from fedlabel.storage.pool.interface import Frame, PoolView
 from fedlabel.storage.pool.segment import Segment
-from fedlabel.storage.pool.text import TextColumn, expand_ranges
+from fedlabel.storage.pool.text import TextColumn
 
 
 class Probe(msgspec.Struct, frozen=True):
@@ -79,11 +79,14 @@ def find_frames(segments: Sequence[Segment], frame_ids: Sequence[str]) -> list[F
 
 def list_unit_frames(segments: Sequence[Segment], units: np.ndarray) -> list[Frame]:
     """Return every stored frame of `units`, including expired ones."""
+    return [frame for item in segments for frame in item.list_frames(item.find_unit_rows(units))]
+
+
+def find_unit_frame(segments: Sequence[Segment], unit: int, frame_hash: int) -> list[Frame]:
+    """Return the frame of `unit` whose id has `frame_hash`, if one is stored."""
     frames = []
     for segment in segments:
-        starts, ends = (
-            segment.run_offsets[segment.run_units.searchsorted(units, side)]
-            for side in ("left", "right")
-        )
-        frames += segment.list_frames(expand_ranges(starts, ends))
+        if len(rows := segment.find_unit_rows(np.array([unit], np.uint64))):
+            hashes = hash_text(segment.frame_ids.take_rows(rows), Domain.FRAME_ID)
+            frames += segment.list_frames(rows[hashes == frame_hash])
     return frames

@@ -36,8 +36,10 @@ class MemoryScan:
     async def list_candidates(self, tails: Tails, salt: int, has_features: bool) -> Candidates:
         return self._scan.list_candidates(tails, salt, has_features)
 
-    async def fetch_frames(self, units: np.ndarray) -> list[Frame]:
-        return self._scan.fetch_frames(units)
+    async def fetch_frames(
+        self, units: np.ndarray, frame_hashes: np.ndarray | None = None
+    ) -> list[Frame]:
+        return self._scan.fetch_frames(units, frame_hashes)
 
 
 class MemoryPool:

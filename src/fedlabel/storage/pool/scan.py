@@ -12,6 +12,7 @@ from fedlabel.storage.pool.cache import EncodedCache
 from fedlabel.storage.pool.candidates import merge_candidates
 from fedlabel.storage.pool.hashing import Domain, derive_seed, mix_bits, probability_to_threshold
 from fedlabel.storage.pool.interface import Candidates, Frame, ScanRequest
+from fedlabel.storage.pool.lookup import find_unit_frame
 from fedlabel.storage.pool.probe import find_positions
 from fedlabel.storage.pool.scoring import RunScores
 from fedlabel.storage.pool.segment import Segment
@@ -95,7 +96,9 @@ class ShardScan:
             candidates.append(part.create_candidates(runs, has_features))
         return merge_candidates(candidates, self._feature_count if has_features else None)
 
-    def fetch_frames(self, units: np.ndarray) -> list[Frame]:
+    def fetch_frames(
+        self, units: np.ndarray, frame_hashes: np.ndarray | None = None
+    ) -> list[Frame]:
         """Return the best frame of each of `units` that is a candidate here, in the given order."""
         units = np.ascontiguousarray(units, np.uint64)
         found = [
@@ -104,6 +107,11 @@ class ShardScan:
             for row in part.scores.get_rows(part.find_runs(units)).tolist()
         ]
         frames = {frame.unit: frame for frame in found}
+        if frame_hashes is not None and frame_hashes.any():
+            segments = [part.segment for part in self._parts]
+            for unit, frame_hash in zip(units.tolist(), frame_hashes.tolist(), strict=True):
+                if frame_hash and frames.pop(unit, None):
+                    frames |= {x.unit: x for x in find_unit_frame(segments, unit, frame_hash)}
         return [frames[unit] for unit in units.tolist() if unit in frames]
 
     def _validate_shape(self, name: str, array: np.ndarray, dimension_count: int) -> None:

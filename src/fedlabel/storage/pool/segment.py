@@ -21,7 +21,7 @@ from fedlabel.storage.pool.compiler import compile_kernel, declare_input
 from fedlabel.storage.pool.container import map_file, pack_arrays, unpack_arrays, verify_checksum
 from fedlabel.storage.pool.interface import Frame, PoolView
 from fedlabel.storage.pool.rows import Rows
-from fedlabel.storage.pool.text import TextColumn
+from fedlabel.storage.pool.text import TextColumn, expand_ranges
 
 _NARROW_DTYPES = (np.uint8, np.int8, np.uint16, np.int16, np.float16)
 _PRECHECK_VALUE_COUNT = 256
@@ -88,6 +88,11 @@ class Segment:
         """Return whether each of `runs` is in `view`."""
         is_live = self.unit_sequences[runs] >= view.min_sequence
         return is_live & (self.run_sequences[runs] <= view.max_sequence)
+
+    def find_unit_rows(self, units: np.ndarray) -> np.ndarray:
+        """Return the rows of each of the uint64 `units` in turn."""
+        starts, stops = (self.run_units.searchsorted(units, side) for side in ("left", "right"))
+        return expand_ranges(self.run_offsets[starts], self.run_offsets[stops])
 
     def read_features(self, rows: np.ndarray) -> np.ndarray:
         """Return the float32 features of scattered `rows`, without the kernel's read-ahead."""

@@ -7,22 +7,24 @@ import numpy as np
 
 from fedlabel.core.accounting import FULL_WEIGHT
 from fedlabel.core.entries import Commit, Step
-from fedlabel.core.ledger import Contribution, Draw
-from fedlabel.core.mechanisms.draw import DrawQuery, Padding, SiteSlots
+from fedlabel.core.ledger import RESERVED_BLANK, Contribution, Draw
+from fedlabel.core.mechanisms.draw import DrawQuery, SiteSlots
 from fedlabel.core.mechanisms.sums import LabelQuery
 from fedlabel.core.state import PublicState
 from fedlabel.services.site.rounds.records import EntryRecord
 from fedlabel.services.site.rounds.state import SiteState
 
 
-def _matches_plan(draw: Draw, site: SiteSlots, padding: Padding) -> bool:
+def _matches_plan(draw: Draw, site: SiteSlots, query: DrawQuery) -> bool:
     """Full weights precede fillers and discards, and each kept unit has exactly one slot."""
     kept_rows, slot_count = np.flatnonzero(draw.weights), len(draw.slot_rows)
+    padding, unused_count = query.padding, np.count_nonzero(draw.slot_rows == RESERVED_BLANK)
     return bool(
         np.isin(draw.weights, [0, site.filler_weight, FULL_WEIGHT]).all()
         and np.all(np.diff(draw.weights) <= 0)
         and np.array_equal(np.sort(draw.slot_rows[draw.slot_rows >= 0]), kept_rows)
         and slot_count == (site.slot_count if padding == "blanks" else len(kept_rows))
+        and unused_count <= (query.reserved_count or 0)
         and slot_count <= site.slot_count
         and draw.is_padded == (padding != "none")
     )
@@ -67,7 +69,7 @@ class DrawReplay:
         is_used = any(unit in self._weights or unit in self._labeled_units for unit in units)
         if is_used or len(set(units)) < len(units):
             problems.append("has a unit that was drawn or labeled before")
-        if not _matches_plan(draw, site, query.padding):
+        if not _matches_plan(draw, site, query):
             problems.append("has other slots or weights than the public plan")
         old_count, count = self._frame_counts[draw.period_index], np.count_nonzero(draw.weights)
         # The first batch with fillers may be spread over several days.

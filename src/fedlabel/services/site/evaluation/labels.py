@@ -6,6 +6,7 @@ import numpy as np
 
 from fedlabel.services.site.labels.assignments import list_recent_labels
 from fedlabel.services.site.labels.events import Assignment
+from fedlabel.storage.pool.interface import NO_CHANCE
 from fedlabel.storage.store.interface import Store
 
 _MAX_LABEL_COUNT = 10_000
@@ -19,8 +20,8 @@ async def read_labels(store: Store, feature_count: int) -> list[Assignment]:
 
 
 def select_drawn_labels(items: Sequence[Assignment]) -> list[Assignment]:
-    """Omit imports. They may have been selected by their labels, and so are no sample."""
-    return [item for item in items if item.expert is not None]
+    """Omit imports and requests, which may have been selected by their labels."""
+    return [item for item in items if item.expert is not None and item.frame.chance != NO_CHANCE]
 
 
 def stack_labels(items: Sequence[Assignment], feature_count: int) -> tuple[np.ndarray, np.ndarray]:
@@ -29,6 +30,6 @@ def stack_labels(items: Sequence[Assignment], feature_count: int) -> tuple[np.nd
 
 
 def list_draw_probabilities(items: Sequence[Assignment]) -> np.ndarray:
-    """Imports and the draws of earlier releases have NaN."""
-    chances = (item.frame.chance for item in items)
+    """Imports, requests and the draws of earlier releases have NaN."""
+    chances = (None if item.frame.chance == NO_CHANCE else item.frame.chance for item in items)
     return np.array([chance.probability if chance else np.nan for chance in chances], np.float64)

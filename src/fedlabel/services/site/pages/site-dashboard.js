@@ -1,6 +1,5 @@
 // The site dashboard: a rendering of GET /v1/status.
 
-import { callApi } from "./api.js";
 import { confirmSignOut, showCancellationDialog } from "./cancellation.js";
 import {
   createFigure,
@@ -8,7 +7,6 @@ import {
   createPagedPanel,
   createPanel,
   createTable,
-  showResult,
 } from "./components.js";
 import {
   createLinkBadge,
@@ -19,7 +17,6 @@ import {
   startDashboardSession,
 } from "./dashboard.js";
 import {
-  createBadge,
   createButton,
   createElement,
   createNote,
@@ -29,9 +26,8 @@ import {
   getElement,
 } from "./dom.js";
 import { renderOutlook } from "./outlook.js";
-import { createComparisonPanel, formatThresholds, renderEstimate, renderQuality } from "./quality.js";
-
-const SCAN_TIMEOUT_MS = 60_000;
+import { createDefectPanel, createSimilarPanel } from "./pack-lists.js";
+import { createComparisonPanel, renderEstimate, renderQuality } from "./quality.js";
 
 function formatBytes(byteCount) {
   const exponent = Math.min(Math.floor(Math.log10(byteCount || 1) / 3), 4);
@@ -131,79 +127,6 @@ function renderPrivacy(privacy) {
 function renderClaims(claims) {
   const rows = claims.map((claim) => [claim.expert, claim.frame_id, formatTime(claim.claimed_at)]);
   return createTable(rows, ["Expert", "Frame", "Since"]);
-}
-
-async function loadDefects() {
-  const options = { timeoutMs: SCAN_TIMEOUT_MS, reportsOutage: true };
-  const result = await callApi("GET", "/v1/defects?top=100", options);
-  const { items, suspect_count: suspectCount } = result;
-  const isAlarm = (item) => item.prediction === item.likeliest_defect;
-  const alarmCount = items.filter(isAlarm).length;
-  const rows = items.map((item) => [
-    item.group_id,
-    item.frame_id,
-    item.likeliest_defect,
-    createBadge(isAlarm(item) ? "bad" : "neutral", item.probability.toPrecision(2)),
-    item.label ?? item.state?.replace("_", " "),
-  ]);
-  const total = `${result.has_more_suspects ? "at least " : ""}${formatCount(suspectCount)}`;
-  const summary =
-    `Showing ${alarmCount} of ${total} suspected packs` +
-    `${items.length > alarmCount ? ", and then the next likeliest in grey" : ""}. ` +
-    `Version ${result.model_version} scored them at ${formatTime(new Date())}, ` +
-    `and its alarm threshold is ${formatThresholds(result)}.`;
-  return createElement(
-    "div",
-    {},
-    ...result.warnings.map((text) => createNotice("warning", text)),
-    createNote(summary),
-    createTable(rows, ["Pack", "Frame", "Likeliest defect", "Any defect", "Label"]),
-  );
-}
-
-function createDefectPanel() {
-  const body = createElement(
-    "div",
-    {},
-    createNote("The packs in this site's pool that the model suspects most."),
-  );
-  const button = createButton("Scan the pool", () => showResult(body, "Scanning…", loadDefects()));
-  const element = createPanel("Suspected packs", button, body);
-  element.classList.add("wide");
-  return { element };
-}
-
-async function loadSimilar(groupId) {
-  const path = `/v1/defects/similar?${new URLSearchParams({ group_id: groupId })}`;
-  const result = await callApi("GET", path, { timeoutMs: SCAN_TIMEOUT_MS, reportsOutage: true });
-  const rows = result.items.map((item) => [
-    item.group_id,
-    item.frame_id,
-    item.distance.toPrecision(3),
-    item.label ?? item.state?.replace("_", " "),
-  ]);
-  return createElement(
-    "div",
-    {},
-    ...result.warnings.map((text) => createNotice("warning", text)),
-    createNote(`The nearest packs to this pack's least typical frame, ${result.example_frame_id}.`),
-    createTable(rows, ["Pack", "Frame", "Distance", "Label"]),
-  );
-}
-
-function createSimilarPanel() {
-  const body = createElement("div");
-  const input = createElement("input", { id: "example-id", required: true });
-  const onsubmit = (event) => {
-    event.preventDefault();
-    showResult(body, "Searching…", loadSimilar(input.value));
-  };
-  const label = createElement("label", { htmlFor: input.id }, "Pack id");
-  const button = createElement("button", {}, "Search");
-  const form = createElement("form", { className: "row", onsubmit }, label, input, button);
-  const element = createPanel("Similar packs", form, body);
-  element.classList.add("wide");
-  return { element };
 }
 
 const renderStatus = (status) => [

@@ -122,7 +122,7 @@ async def draw_slots(
         rows = np.argsort(is_excess, kind="stable")
         frames, groups = [frames[row] for row in rows], groups[rows]
         frames += await _draw_fillers(search, chances, pick_rows, read_frames)
-        kept = search.truncate_units(int(np.count_nonzero(~is_excess)))
+        kept = search.truncate_units(int(np.count_nonzero(~is_excess)), query.reserved_count or 0)
     elif query.padding == "none":
         frames = await _read_in_order(read_frames, picks[:max_count])
         kept = Truncation(len(frames), len(frames), len(frames))

@@ -34,6 +34,7 @@ from fedlabel.services.site.rounds import quota
 from fedlabel.services.site.rounds.draw_chances import attach_chances
 from fedlabel.services.site.rounds.draws import UnitChances, compute_chances, draw_slots
 from fedlabel.services.site.rounds.isolation import Result, sum_isolated_rows
+from fedlabel.services.site.rounds.reserved_slots import reserve_slots
 from fedlabel.services.site.rounds.state import SiteState
 from fedlabel.storage.pool.interface import Candidates, Frame, Pool, PoolView, Scan, ScanRequest
 from fedlabel.storage.store.interface import Item, Store
@@ -231,12 +232,19 @@ class PoolReader:
         if has_quota:
             rows = quota.select_rows(public, name, query, chances.uniforms, chances.probabilities)
 
+        reserved = await reserve_slots(self._store, scan, state, name, query)
+        query = reserved.query
+
         async def read_frames(units: np.ndarray) -> list[Frame]:
+            units = units[~np.isin(units, reserved.requested_units)]
             return await scan.fetch_frames(await self._drop_stored_units(units))
 
         draw, frames = await draw_slots(state, name, query, chances, rows, read_frames, source)
         rates = await self._run_blocking(lambda: _compute_listing_rates(state, tails, found))
+        frames = frames[: len(frames) - reserved.count_displaced(len(frames))]
         picks = attach_chances(public, chances, rates, rows, draw, frames)
+        draw, requested_frames = reserved.add_requests(draw, source)
+        picks = *requested_frames, *picks
         return ExactSum(np.zeros(0, np.int64), Contribution(draw=draw), scan.coverage, picks)
 
     async def _drop_erased_results(self) -> None:

@@ -6,6 +6,7 @@ halfway leaves them for the next attempt to repeat.
 
 import asyncio
 
+from fedlabel.core.ledger import RESERVED_BLANK
 from fedlabel.core.state import PublicState
 from fedlabel.learning.calendars import compute_slack_seconds, get_frame_seconds
 from fedlabel.learning.settings import export_classifier
@@ -16,6 +17,9 @@ from fedlabel.services.site.queue.picks import create_assignments
 from fedlabel.services.site.rounds.state import SiteState
 from fedlabel.services.site.slot_queue import Slot, write_slots
 from fedlabel.storage.store.interface import Store
+
+_BLANK_IDS = {RESERVED_BLANK: "reserved"}
+"""No unit has this id, so its slot shows no frame, but takes its part of the allowance."""
 
 
 async def _queue_draw(store: Store, site_name: str, state: SiteState) -> None:
@@ -40,7 +44,7 @@ async def _queue_draw(store: Store, site_name: str, state: SiteState) -> None:
     seconds = get_frame_seconds(federation.get_member(site_name), federation.timing)
     slots = [
         Slot(
-            format_assignment_id(draw.units.item(row)) if row >= 0 else "",
+            format_assignment_id(draw.units.item(row)) if row >= 0 else _BLANK_IDS.get(row, ""),
             site.claim_allowance,
             seconds * draw.is_padded,
             compute_slack_seconds(seconds, federation.timing, query.padding),

@@ -72,10 +72,15 @@ class RemoteScan:
         results = await self._read(queries, Candidates, merge)
         return merge([results[index] for index in sorted(results)])
 
-    async def fetch_frames(self, units: np.ndarray) -> list[Frame]:
+    async def fetch_frames(
+        self, units: np.ndarray, frame_hashes: np.ndarray | None = None
+    ) -> list[Frame]:
         shards = get_shards(units, self._manifest.shard_count)
         indexes = set(self._scored_indexes) & set(shards.tolist())
-        queries = {index: FramesQuery(units[shards == index]) for index in indexes}
+        hashes = np.zeros_like(units) if frame_hashes is None else frame_hashes
+        queries = {
+            index: FramesQuery(units[shards == index], hashes[shards == index]) for index in indexes
+        }
         results = await self._read(queries, list[Frame], lambda parts: list(chain(*parts)))
         frames = {frame.unit: frame for result in results.values() for frame in result}
         return [frames[unit] for unit in units.tolist() if unit in frames]

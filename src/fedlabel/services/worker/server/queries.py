@@ -74,8 +74,8 @@ def _query_scan(scan: ShardScan, query: messages.ScanQuery) -> object:
             return scan.count_bins(edges)
         case messages.CandidatesQuery(tails, salt, has_features):
             return scan.list_candidates(tails, salt, has_features)
-        case messages.FramesQuery(units):
-            return scan.fetch_frames(units)
+        case messages.FramesQuery(units, frame_hashes):
+            return scan.fetch_frames(units, frame_hashes)
 
 
 class QueryRunner:
