@@ -47,7 +47,6 @@ from fedlabel.storage.node.config import NodeConfig
 from fedlabel.storage.pool.frame_index import (
     EMPTY_INDEX,
     FrameHashes,
-    FrameIndex,
     hash_frames,
     join_hashes,
     merge_indexes,
@@ -250,8 +249,7 @@ class Eraser:
         version = await read_index_revision(self._store), len(units)
         if version != self._index_version:
             index = await read_frame_index(self._store)
-            is_erased = np.isin(index.units, units)
-            self._erased_index = FrameIndex(index.fingerprints[is_erased], index.units[is_erased])
+            self._erased_index = await asyncio.to_thread(index.select_units, units)
             self._index_version = version
         (_, unit_errors), index_errors = await asyncio.gather(
             self._pool.exchange_units(), self._pool.replicate_index(self._erased_index)
@@ -273,9 +271,7 @@ class Eraser:
         await self._erase_records(units, frames)
         await remove_erased_bodies(self._store, units)
         requested = [unit for unit in units if not (await self.get_erasure(unit)).is_linked]
-        is_requested = np.isin(frames.ids.units, np.array(requested, np.uint64))
-        ids = FrameIndex(frames.ids.fingerprints[is_requested], frames.ids.units[is_requested])
-        frames = FrameHashes(ids)
+        frames = FrameHashes(frames.ids.select_units(np.array(requested, np.uint64)))
         has_links = await self._open_linked_erasures(requested, frames)
         await self._pool.rewrite_files(list(files), units)
         _check_workers(errors)

@@ -59,7 +59,7 @@ async def delete_part_chunks(store: Store, name: str) -> None:
 
 async def add_index_part(store: Store, index: FrameIndex) -> None:
     """A repeat with the same `index` writes nothing."""
-    name = codec.compute_digest(index).hex()
+    name = (await asyncio.to_thread(codec.compute_digest, index)).hex()
     if len(index.units) and not await store.get(key := format_part_key(name)):
         await store.commit({}, {key: await write_part_chunks(store, name, index), VERSION_KEY: b""})
 

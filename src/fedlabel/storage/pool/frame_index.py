@@ -9,7 +9,7 @@ from fedlabel.storage.pool.hash_segment import NO_HASHES
 from fedlabel.storage.pool.hashing import Domain, hash_text, hash_vectors, match_sorted
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.pool.segment import Segment
-from fedlabel.storage.pool.text import TextColumn, expand_ranges
+from fedlabel.storage.pool.text import TextColumn
 
 _HASHED_ROW_COUNT = 16_384
 
@@ -24,6 +24,16 @@ class FrameIndex(msgspec.Struct, frozen=True):
         """Return the indices of the indexed `fingerprints`, and their units."""
         indices, positions = match_sorted(self.fingerprints, fingerprints)
         return indices, self.units[positions]
+
+    def mask_indexed(self, fingerprints: np.ndarray) -> np.ndarray:
+        """Like `np.isin`, which would take seconds to hash an index of millions of frames."""
+        mask = np.zeros(len(fingerprints), np.bool_)
+        mask[self.find_units(fingerprints)[0]] = True
+        return mask
+
+    def select_units(self, units: np.ndarray) -> "FrameIndex":
+        rows, _ = match_sorted(np.sort(units), self.units)
+        return FrameIndex(self.fingerprints[rows], self.units[rows])
 
 
 EMPTY_INDEX = FrameIndex()
@@ -40,12 +50,9 @@ def hash_unit_frames(segments: Sequence[Segment], units: np.ndarray) -> FrameHas
     """Return the hashes of every stored frame of `units`, including expired ones."""
     row_units, ids, vectors = [NO_HASHES], [NO_HASHES], [NO_HASHES]
     for segment in segments:
-        starts, ends = (
-            segment.run_offsets[segment.run_units.searchsorted(units, side)]
-            for side in ("left", "right")
-        )
-        rows = expand_ranges(starts, ends)
-        row_units.append(np.repeat(units, ends - starts))
+        rows, offsets = segment.find_unit_rows(units), segment.run_offsets
+        runs = offsets.searchsorted(rows.astype(offsets.dtype), "right") - 1
+        row_units.append(segment.run_units[runs])
         ids.append(hash_text(segment.frame_ids.take_rows(rows), Domain.FRAME_ID))
         for start in range(0, len(rows), _HASHED_ROW_COUNT):
             vectors.append(hash_vectors(segment.features[rows[start:][:_HASHED_ROW_COUNT]]))

@@ -101,12 +101,14 @@ class _PairedAlliance(StaffedAlliance):
         async def scan_observed_pool(request: ScanRequest) -> MemoryScan:
             fetch_frames = (scan := await scan_pool(request)).fetch_frames
 
-            async def fetch_observed_frames(units: np.ndarray) -> list[Frame]:
-                frames = await fetch_frames(units)
+            async def fetch_observed_frames(
+                units: np.ndarray, hashes: np.ndarray | None = None
+            ) -> list[Frame]:
+                frames = await fetch_frames(units, hashes)
                 self.drawn_frames |= {item.unit: (item, noise.gaussian_count) for item in frames}
                 return frames
 
-            scan.fetch_frames = fetch_observed_frames  # type: ignore[method-assign]
+            scan.fetch_frames = fetch_observed_frames  # type: ignore[assignment]
             return scan
 
         site.pool.scan = scan_observed_pool  # type: ignore[method-assign]

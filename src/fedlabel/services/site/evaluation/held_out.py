@@ -1,5 +1,6 @@
 """The site's optional test file. It is only scored, and never trained on."""
 
+import asyncio
 import itertools
 import math
 import time
@@ -66,12 +67,12 @@ class HeldOutSet(msgspec.Struct, frozen=True):
 
     def mask_units(self, units: np.ndarray, index: FrameIndex) -> np.ndarray:
         """Return which rows belong to `units`, by their group, or by an id or vector in `index`."""
-        fingerprints = index.fingerprints[np.isin(index.units, units)]
-        mask = np.isin(self.units, np.concatenate([units, fingerprints]))
+        index = index.select_units(units)
+        mask = np.isin(self.units, units) | index.mask_indexed(self.units)
         mask |= np.isin(self.get_directory_units(), units)
         if self.frame_ids:
-            mask |= np.isin(hash_frame_ids(self.frame_ids), fingerprints)
-        return np.asarray(mask | np.isin(hash_vectors(self.features), fingerprints))
+            mask |= index.mask_indexed(hash_frame_ids(self.frame_ids))
+        return np.asarray(mask | index.mask_indexed(hash_vectors(self.features)))
 
 
 class _StoredFile(Blob, frozen=True):
@@ -158,14 +159,15 @@ async def remove_held_out_rows(
     store: Store, frames: Sequence[Frame], other_frames: FrameIndex = EMPTY_INDEX
 ) -> None:
     """Remove the rows of the units of `frames`, and unused chunks."""
-    index = merge_indexes([build_index(frames), other_frames, await read_frame_index(store)])
+    parts = [build_index(frames), other_frames, await read_frame_index(store)]
+    index = await asyncio.to_thread(merge_indexes, parts)
     item = await store.get(HELD_OUT_KEY)
     held_out = await _read_value(store, item)
     units = np.array([frame.unit for frame in frames], np.uint64)
-    is_kept = ~held_out.mask_units(units, index)
+    is_kept = ~await asyncio.to_thread(held_out.mask_units, units, index)
     blob = codec.decode(item.value, Blob) if item else Blob()
     rows = held_out.index_rows()
-    is_unindexed = np.isin(rows.units, units) & ~np.isin(rows.fingerprints, index.fingerprints)
+    is_unindexed = np.isin(rows.units, units) & ~index.mask_indexed(rows.fingerprints)
     is_unindexed &= rows.fingerprints != rows.units  # The list of erased units has the others.
     await add_index_part(
         store, FrameIndex(rows.fingerprints[is_unindexed], rows.units[is_unindexed])
@@ -175,7 +177,7 @@ async def remove_held_out_rows(
         vectors = hash_vectors(held_out.features)
         has_unit = np.isin(held_out.units, units)
         row_units = np.where(has_unit, held_out.units, held_out.get_directory_units())
-        is_new = np.isin(row_units, units) & ~np.isin(vectors, index.fingerprints)
+        is_new = np.isin(row_units, units) & ~index.mask_indexed(vectors)
         new_index = merge_indexes([FrameIndex(vectors[is_new], row_units[is_new])])
         await add_index_part(store, new_index)
         kept_rows = held_out.select_rows(is_kept)
