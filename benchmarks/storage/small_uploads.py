@@ -5,8 +5,10 @@
 `syncs` counts the syncs and written bytes of all the site's processes for isolated uploads, and
 needs strace. `load:RATE` offers Poisson arrivals without waiting for replies, to one server or to
 `:both`. It starts with 800 connections to each, or with none if `:cold`, and opens another whenever
-all are busy. `paused:RATE` does the same while a worker is stopped. A latency counts from the time
-at which its upload was due. Each upload is one pack, in a file with PyArrow's default settings.
+all are busy. `paused:RATE` does the same while a worker is stopped. `flood:RATE` adds 4,000 new
+connections a second, which only start a TLS handshake, so that the client is not the limit. A
+latency counts from the time at which its upload was due. Each upload is one pack, in a file with
+PyArrow's default settings.
 """
 
 import argparse
@@ -18,6 +20,7 @@ import itertools
 import json
 import re
 import signal
+import socket
 import ssl
 import subprocess
 import time
@@ -40,6 +43,7 @@ from fedlabel.storage.node.config import Role
 SITE = "site_0"
 ROLES = Role.SITE_SERVER, Role.WORKER, Role.SITE_STORE
 CONNECTION_COUNT = 800
+FLOOD_RATE = 4000
 MAX_ACCEPTED_RATE = 2000
 """Bounds the number of generated files. A refused file is offered again."""
 
@@ -127,6 +131,33 @@ async def offer_load(
     return latencies, sum(frame_counts)
 
 
+async def offer_connections(url: str, seconds: float) -> None:
+    """Print the times until the server answers a new connection's ClientHello, or closes it."""
+    address, output, loop = urlsplit(url), ssl.MemoryBIO(), asyncio.get_running_loop()
+    with contextlib.suppress(ssl.SSLWantReadError):
+        ssl.create_default_context().wrap_bio(ssl.MemoryBIO(), output).do_handshake()
+    hello, latencies = output.read(), collections.defaultdict(list)
+
+    async def open_connection(due_time: float) -> None:
+        with socket.socket() as connection:
+            connection.setblocking(False)
+            reply = b""
+            with contextlib.suppress(OSError):
+                await loop.sock_connect(connection, (address.hostname, address.port))
+                await loop.sock_sendall(connection, hello)
+                reply = await loop.sock_recv(connection, 1)
+        is_accepted = reply == hello[:1]  # The record type of a handshake.
+        latencies["accepted" if is_accepted else "refused"].append(time.monotonic() - due_time)
+
+    async with asyncio.TaskGroup() as tasks:
+        for due_time in time.monotonic() + np.arange(0, seconds, 1 / FLOOD_RATE):
+            if (delay := due_time - time.monotonic()) > 0:
+                await asyncio.sleep(max(delay, 0.001))
+            tasks.create_task(open_connection(due_time))
+    for outcome, values in sorted(latencies.items()):
+        print_latency(f"new connections, {outcome}", values)
+
+
 def list_site_processes(cluster: LocalCluster) -> dict[str, list[psutil.Process]]:
     roles = {str(role): list_processes(cluster, role, SITE) for role in ROLES}
     servers, count = roles[Role.SITE_SERVER], len(cluster.find_nodes(Role.SITE_SERVER, SITE))
@@ -156,7 +187,10 @@ async def measure_load(
     cluster.send_signal(worker, signal.SIGSTOP if kind == "paused" else signal.SIGCONT)
     start_cpu_seconds, start_time = read_cpu_seconds(roles), time.monotonic()
     try:
-        latencies, accepted_count = await offer_load(uploaders, queue, int(rate), seconds)
+        (latencies, accepted_count), _ = await asyncio.gather(
+            offer_load(uploaders, queue, int(rate), seconds),
+            offer_connections(urls[-1], seconds * (kind == "flood")),
+        )
     finally:
         cluster.send_signal(worker, signal.SIGCONT)
     elapsed_seconds = time.monotonic() - start_time

@@ -7,12 +7,14 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from aiohttp import web
 
 from fedlabel import Client
 from fedlabel.errors import UnavailableError
-from fedlabel.services.web import concurrency
 from fedlabel.services.worker.segment_log import get_log_path
+from fedlabel.storage.node import connection_queue
 from fedlabel.storage.node.config import Role
+from fedlabel.storage.node.http_server import serve_https
 from fedlabel.storage.node.tls import create_api_server_context
 from tests.support.cluster import wait_until
 from tests.support.sites import OperatedSite, find_files
@@ -86,10 +88,9 @@ def test_erasure_removes_ids_and_features_from_the_logs(site):
 async def test_excess_handshakes_are_refused_only_while_they_arrive_together(
     stopped_cluster, monkeypatch
 ):
-    monkeypatch.setattr(concurrency, "HANDSHAKES_PER_SECOND", 0)
+    monkeypatch.setattr(connection_queue, "MAX_WAIT_SECONDS", 0)
     config = stopped_cluster.configs[stopped_cluster.find_nodes(Role.SITE_SERVER)[0]]
     server_context = create_api_server_context(config.tls)
-    server_context.sni_callback = concurrency.HandshakeLimiter().admit_handshake
     client_context = ssl.create_default_context(cafile=stopped_cluster.ca_file)
 
     async def connect(address):
@@ -100,9 +101,8 @@ async def test_excess_handshakes_are_refused_only_while_they_arrive_together(
         writer.transport.abort()
         return True
 
-    async with await asyncio.start_server(
-        lambda _, writer: writer.transport.abort(), "127.0.0.1", ssl=server_context
-    ) as server:
-        address = server.sockets[0].getsockname()
-        assert 0 < sum(await asyncio.gather(*map(connect, [address] * 20))) < 20
+    address = config.listen_address.host, config.listen_address.port
+    async with serve_https(web.Application(), config.listen_address, server_context, True):
+        accepted_count = sum(await asyncio.gather(*map(connect, [address] * 50)))
+        assert connection_queue.MIN_QUEUE_LENGTH <= accepted_count < 50
         assert all([await connect(address) for _ in range(5)])

@@ -38,7 +38,7 @@ from fedlabel.services.site.rounds.uplink import Uplink
 from fedlabel.services.site.upload_process import UploadProcess
 from fedlabel.services.web.application import create_application, serve_application
 from fedlabel.services.web.common_api import CommonApi
-from fedlabel.services.web.concurrency import HandshakeLimiter, run_periodically
+from fedlabel.services.web.concurrency import run_periodically
 from fedlabel.services.web.fencing import FencedStore
 from fedlabel.services.web.model_list import ModelListApi
 from fedlabel.services.worker.client.pool_client import open_worker_pool
@@ -144,9 +144,8 @@ async def _serve_site(
     apis = [*(api_class(services) for api_class in _API_CLASSES), ModelListApi(services.models)]
     application = create_application(config, "fedlabel site", _PAGE_DIRECTORY, common_api, *apis)
     tls_context = create_api_server_context(config.tls)
-    tls_context.sni_callback = HandshakeLimiter().admit_handshake
     async with (
-        serve_application(application, config.listen_address, tls_context),
+        serve_application(application, config.listen_address, tls_context, refuses_overload=True),
         asyncio.TaskGroup() as tasks,
     ):
         tasks.create_task(common_api.accounts.synchronize_copies())

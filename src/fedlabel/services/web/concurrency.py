@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import logging
-import ssl
 import time
 from collections.abc import Awaitable, Callable, Iterator
 from contextvars import Context
@@ -14,7 +13,6 @@ from fedlabel.services.web.problems import RateLimitError
 
 T = TypeVar("T")
 
-HANDSHAKES_PER_SECOND = 200
 _BURST_SECONDS = 2
 
 logger = logging.getLogger(__name__)
@@ -37,29 +35,6 @@ class TokenBucket:
         if self._token_count < 1:
             raise RateLimitError(f"more than {self._rate} {self._event_name} per second")
         self._token_count -= 1
-
-
-class HandshakeLimiter:
-    """Refuses TLS handshakes before their key exchange, while too many arrive.
-
-    Clients that get no reply open further connections, whose handshakes delay the replies further.
-    """
-
-    def __init__(self) -> None:
-        self._bucket = TokenBucket(HANDSHAKES_PER_SECOND, "handshakes")
-        self._has_spare_time = True
-        """Each iteration of the event loop may exceed the rate by one handshake."""
-
-    def admit_handshake(self, *_: object) -> int | None:
-        """An `SSLContext.sni_callback`, which OpenSSL also calls without a server name."""
-        try:
-            self._bucket.take_token()
-        except RateLimitError:
-            if not self._has_spare_time:
-                return ssl.ALERT_DESCRIPTION_INTERNAL_ERROR
-            self._has_spare_time = False
-            asyncio.get_running_loop().call_soon(setattr, self, "_has_spare_time", True)
-        return None
 
 
 class CoalescedRead(Generic[T]):

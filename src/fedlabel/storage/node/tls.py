@@ -45,10 +45,7 @@ class _ReloadingContext(ssl.SSLContext):
     get_current: Callable[[], ssl.SSLContext]
 
     def wrap_bio(self, *args: Any, **kwargs: Any) -> ssl.SSLObject:
-        context = self.get_current()
-        if self.sni_callback:
-            context.sni_callback = self.sni_callback
-        return context.wrap_bio(*args, **kwargs)
+        return self.get_current().wrap_bio(*args, **kwargs)
 
     def wrap_socket(self, *args: Any, **kwargs: Any) -> ssl.SSLSocket:
         return self.get_current().wrap_socket(*args, **kwargs)
