@@ -22,7 +22,9 @@ def _get_reserved_quota(federation: Federation) -> int:
 def validate_request_quota(federation: Federation) -> None:
     if not (members := federation.staffed_members) or not _get_reserved_quota(federation):
         return
-    counts = [compute_daily_slot_count(site, federation.timing) for site in members]
+    counts = [
+        compute_daily_slot_count(site, federation.timing) for site in federation.pacing_members
+    ]
     max_quota = int(_MAX_QUOTA_SHARE * min(*counts, federation.daily_label_budget / len(members)))
     if federation.request_quota > max_quota:
         raise InvalidInputError(
@@ -31,7 +33,7 @@ def validate_request_quota(federation: Federation) -> None:
         )
 
 
-@functools.lru_cache(maxsize=4)
+@functools.lru_cache(maxsize=32)
 def deduct_quota(federation: Federation) -> Federation:
     """Return the budget and the capacities that remain for picks and fillers, with no quota."""
     if not (quota := _get_reserved_quota(federation)):
