@@ -16,6 +16,7 @@ from fedlabel.learning.settings import get_learner
 from fedlabel.services.site.api.models import Threshold, fit_current_site_model, get_local_version
 from fedlabel.services.site.api.services import SiteApi, SiteServices
 from fedlabel.services.site.evaluation.local_fits import get_version_review, review_classifier
+from fedlabel.services.site.evaluation.schedule import wait_for_round_end
 from fedlabel.services.site.labels.assignments import read_assignments
 from fedlabel.services.site.labels.events import AssignmentState, format_assignment_id
 from fedlabel.services.web.endpoints import OPERATOR, Index, endpoint
@@ -24,7 +25,7 @@ from fedlabel.storage.pool.interface import Frame
 MAX_DEFECT_COUNT = 10_000
 MIN_SEARCHED_COUNT = 1000
 SEARCH_TIMEOUT_SECONDS = 40.0
-"""Includes the wait for other requests. The dashboard waits for 60 s, and the client for 90 s."""
+"""Includes the wait for other requests. The dashboard and the client wait for 90 s."""
 _COVERAGE_WARNING = (
     "Only {}% of the pool was searched whole, so the list may omit packs. Start all workers, or "
     f"add some if the search took {SEARCH_TIMEOUT_SECONDS:.0f} s."
@@ -69,6 +70,13 @@ def list_coverage_warnings(coverage: float) -> list[str]:
     return [_COVERAGE_WARNING.format(math.floor(100 * coverage))] if coverage < 1 else []
 
 
+async def start_search(services: SiteServices) -> float:
+    """Wait for a round that is near, whose replies the load could delay. Return the deadline."""
+    timing = services.get_federation().timing
+    await wait_for_round_end(timing, services.clock, services.participant)
+    return time.monotonic() + SEARCH_TIMEOUT_SECONDS
+
+
 async def get_current_encoder(services: SiteServices) -> Encoder:
     await get_local_version(services)
     public = (await services.participant.log.refresh()).public
@@ -110,7 +118,7 @@ class DefectApi(SiteApi):
         site_model: bool = False,
     ) -> DefectList:
         """List the `top` groups that `version`, by default the latest, suspects most."""
-        services, deadline = self._services, time.monotonic() + SEARCH_TIMEOUT_SECONDS
+        services, deadline = self._services, await start_search(self._services)
         version = version or await get_local_version(services)
         classes = await services.list_model_classes()
         if site_model:

@@ -1,7 +1,6 @@
 """The groups in the site's pool that resemble an example. The list never leaves the site."""
 
 import asyncio
-import time
 from typing import Annotated
 
 import msgspec
@@ -51,7 +50,7 @@ class SimilarApi(SiteApi):
         """List the `top` other groups that are nearest to a group or a frame of the pool."""
         if bool(group_id) == bool(frame_id):
             raise InvalidInputError("give either group_id or frame_id")
-        pool = self._services.pool
+        pool, deadline = self._services.pool, await defects.start_search(self._services)
         if group_id:
             frames = await pool.list_unit_frames(np.array([hash_unit("", group_id)], np.uint64))
         else:
@@ -61,7 +60,7 @@ class SimilarApi(SiteApi):
             raise NotFoundError(f"the pool has no {name} {(group_id or frame_id)[:100]!r}")
         features = np.stack([frame.features for frame in frames])
         return await self._search(
-            features, [frame.frame_id for frame in frames], top, frames[0].unit
+            features, [frame.frame_id for frame in frames], top, deadline, frames[0].unit
         )
 
     @endpoint("POST", "/v1/defects/similar", OPERATOR, write_policy=None)
@@ -87,12 +86,18 @@ class SimilarApi(SiteApi):
                 )
             return batch.features, batch.frame_ids.to_pylist()
 
-        return await self._search(*await asyncio.to_thread(read_example), top, None)
+        examples = await asyncio.to_thread(read_example)
+        return await self._search(*examples, top, await defects.start_search(services), None)
 
     async def _search(
-        self, examples: np.ndarray, frame_ids: list[str], top: int, excluded_unit: int | None
+        self,
+        examples: np.ndarray,
+        frame_ids: list[str],
+        top: int,
+        deadline: float,
+        excluded_unit: int | None,
     ) -> SimilarList:
-        services, deadline = self._services, time.monotonic() + defects.SEARCH_TIMEOUT_SECONDS
+        services = self._services
         encoder = await defects.get_current_encoder(services)
         index = int(compute_distances(encoder, examples, encoder.centers).argmax())
         classifier = create_similarity_classifier(encoder, examples[index])

@@ -15,6 +15,8 @@ import { formatThresholds } from "./quality.js";
 
 const SCAN_OPTIONS = { timeoutMs: 90_000, reportsOutage: true };
 
+const formatLabel = (item) => item.label ?? item.state?.replace("_", " ");
+
 async function requestLabel({ group_id, frame_id }) {
   const body = { items: [{ group_id, frame_id }] };
   const [{ reason }] = (await callApi("POST", "/v1/queue/requests", { ...SCAN_OPTIONS, body })).items;
@@ -22,7 +24,7 @@ async function requestLabel({ group_id, frame_id }) {
 }
 
 function createLabelCell(item) {
-  if (item.state) return item.label ?? item.state.replace("_", " ");
+  if (item.state) return formatLabel(item);
   const cell = createElement("div");
   cell.append(createButton("Request label", () => showResult(cell, "Saving…", requestLabel(item))));
   return cell;
@@ -38,7 +40,7 @@ async function loadDefects() {
     item.frame_id,
     item.likeliest_defect,
     createBadge(isAlarm(item) ? "bad" : "neutral", item.probability.toPrecision(2)),
-    createLabelCell(item),
+    formatLabel(item),
   ]);
   const total = `${result.has_more_suspects ? "at least " : ""}${formatCount(suspectCount)}`;
   const summary =

@@ -11,6 +11,7 @@ from dataclasses import dataclass, field
 
 from fedlabel.errors import NotFoundError
 from fedlabel.services.worker import messages
+from fedlabel.services.worker.server.background_encoding import lower_thread_priority
 from fedlabel.services.worker.storage import SegmentStorage
 from fedlabel.storage.node.resources import count_usable_cpus
 from fedlabel.storage.pool.cache import EncodedCache
@@ -26,6 +27,8 @@ from fedlabel.storage.pool.unit_scores import score_shard_units
 _MAX_SMALL_PROBE_COUNT = 256
 CACHED_SCAN_COUNT = 3
 """One for each site server, because both prefetch the next round, and one for a defect search."""
+
+_SearchQuery = messages.DefectBoundsQuery | messages.DefectQuery | messages.SampleScoresQuery
 
 _logger = logging.getLogger(__name__)
 
@@ -84,7 +87,9 @@ class QueryRunner:
         self._cache = cache
         self._executor = ThreadPoolExecutor(count_usable_cpus(), "query")
         self._small_probe_executor = ThreadPoolExecutor(1, "probe")
-        self._ranking_executor = ThreadPoolExecutor(count_usable_cpus(), "rank")
+        self._ranking_executor = ThreadPoolExecutor(
+            count_usable_cpus(), "rank", lower_thread_priority
+        )
         self._request_finished = threading.Condition()
         self._scan_request_count = 0
         self._scans: dict[int, defaultdict[int, _CachedScan]] = {}
@@ -96,7 +101,7 @@ class QueryRunner:
     def _get_executor(self, task: messages.ShardTask) -> ThreadPoolExecutor:
         """Parallel small probes spend their time handing over the GIL, twice for each call."""
         query = task.query
-        if isinstance(query, messages.DefectBoundsQuery | messages.SampleScoresQuery):
+        if isinstance(query, _SearchQuery):
             return self._ranking_executor  # It must not occupy the threads of a round's scan.
         is_small = (
             isinstance(query, messages.ProbeQuery)
