@@ -7,7 +7,7 @@ from typing import Any
 
 from aiohttp import web
 
-from fedlabel.storage.node.config import Address
+from fedlabel.storage.node.config import ALL_INTERFACES, Address
 from fedlabel.storage.node.connection_queue import serve_queued_connections
 
 
@@ -23,7 +23,7 @@ async def serve_https(
     runner = web.AppRunner(application, access_log=None, **options)
     await runner.setup()
     try:
-        host = address.host
+        host = None if address.host == ALL_INTERFACES else address.host
         if refuses_overload and runner.server:
             async with serve_queued_connections(runner.server, host, address.port, context):
                 yield
