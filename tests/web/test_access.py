@@ -7,12 +7,14 @@ import re
 import ssl
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
 
 from fedlabel import Client
 from fedlabel.errors import ConflictError, ForbiddenError, NotFoundError
+from fedlabel.services.web.accounts import FAILED_SIGN_INS_PER_SECOND
 from fedlabel.services.web.bodies import MAX_JSON_BYTES
 from fedlabel.services.web.link_messages import LINK_PATH
 from fedlabel.services.worker.client.pool_client import open_worker_links
@@ -36,6 +38,7 @@ COMMON_ACCESS = {
     "GET /v1/session": READERS | EXPERT | CAMERA,
     "GET /v1/status": READERS,
     "GET /metrics": READERS,
+    "GET /v1/events": OPERATOR,
     "GET /v1/accounts": OPERATOR,
     "POST /v1/accounts": OPERATOR,
     "DELETE /v1/accounts/{name}": OPERATOR,
@@ -138,6 +141,7 @@ def test_every_endpoint_against_every_token(cluster):
             method, path = re.sub(r"\{.*\}", "999", operation).split()
             url = get_service(cluster, organization).urls[1] + path
             for issuer, role, token in credentials:
+                time.sleep((issuer != organization) / FAILED_SIGN_INS_PER_SECOND)  # Or 429.
                 status = send_request(cluster, method, url, token).status
                 if allowed_roles is PUBLIC or (issuer == organization and role in allowed_roles):
                     is_prediction = path.startswith("/v1/predictions")  # Nothing is approved.

@@ -5,14 +5,14 @@ from pathlib import Path
 
 import click
 
-from fedlabel.cli.options import organization_option
+from fedlabel.cli.options import unrecorded_directory_option
 from fedlabel.operations.deployment.organization import Organization
 from fedlabel.operations.deployment.supervision import supervise_nodes
 from fedlabel.storage.node.logs import configure_logging
 
 
 @click.command()
-@organization_option
+@unrecorded_directory_option
 @click.option("--host", help="This machine, if the organization has several.")
 @click.option("--without-servers", is_flag=True, help="Run no server, for a restore or a rebuild.")
 def serve(directory: Path, host: str | None, without_servers: bool) -> None:
