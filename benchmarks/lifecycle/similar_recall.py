@@ -2,8 +2,8 @@
 
     python -m benchmarks.lifecycle.similar_recall dinov2-small/model.onnx CACHE.npy [POOL_SIZE ...]
 
-The first 13 images have a hot busbar, which no class covers. A pool that is larger than the rendered
-one is filled with draws from a Gaussian that is fitted to the other embeddings.
+The first 13 images have a hot busbar, which no class covers. A pool that is larger than the
+rendered one is filled with draws from a Gaussian that is fitted to the other embeddings.
 """
 
 import json
