@@ -1,7 +1,7 @@
 """The Python client of the site and coordinator HTTP APIs."""
 
 import time
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from datetime import datetime
 from pathlib import Path
 from typing import Any, Self
@@ -187,6 +187,17 @@ class Client:
             "POST", "/v1/queue/cancellation", {"first_round_index": first_round_index}
         )
 
+    def request_labels(self, packs: Iterable[JsonObject]) -> JsonObject:
+        """Have the next draws queue `packs`, such as the `items` of `list_similar`.
+
+        Each needs a `group_id` or a `frame_id`. Each of the result's `items` may have a `refusal`.
+        """
+        items = [{name: pack.get(name) for name in ("group_id", "frame_id")} for pack in packs]
+        return self._call("POST", "/v1/queue/requests", {"items": items}, wait_seconds=90)
+
+    def list_requests(self) -> list[JsonObject]:
+        return list(self.iterate_items("/v1/queue/requests"))
+
     def list_assignments(self) -> list[JsonObject]:
         return list(self.iterate_items("/v1/assignments"))
 
@@ -330,6 +341,10 @@ class Client:
     def list_accounts(self) -> list[JsonObject]:
         return list(self.iterate_items("/v1/accounts"))
 
+    def iterate_events(self, after: int = 0) -> Iterator[JsonObject]:
+        """Yield the security log's events whose `sequence` exceeds `after`, oldest first."""
+        return self.iterate_items("/v1/events", str(after))
+
     # Rounds, at the coordinator
 
     def start_round(self, *, scheduled: bool = False) -> JsonObject:
@@ -374,9 +389,9 @@ class Client:
     def set_rounds_paused(self, is_paused: bool) -> JsonObject:
         return self._call("PUT", "/v1/schedule", {"is_paused": is_paused})
 
-    def iterate_items(self, path: str) -> Iterator[JsonObject]:
+    def iterate_items(self, path: str, cursor: str = "") -> Iterator[JsonObject]:
         """Yield the items of a list endpoint, holding one page in memory at a time."""
-        page = self._call("GET", path)
+        page = self._call("GET", f"{path}?{urlencode({'cursor': cursor})}" if cursor else path)
         yield from page["items"]
         while page["next_cursor"] is not None:
             page = self._call("GET", f"{path}?{urlencode({'cursor': page['next_cursor']})}")

@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import Any
 
 import click
+import msgspec
 
 from fedlabel.core.federation import MAX_SITE_COUNT, MIN_SITE_COUNT
 
@@ -76,6 +77,12 @@ def parse_names(text: str) -> tuple[str, ...]:
     return tuple(name.strip() for name in text.split(","))
 
 
+request_quota_option = click.option(
+    "--daily-request-quota",
+    type=int,
+    callback=lambda _, __, value: msgspec.UNSET if value is None else value,
+    help="Each site's packs a day for `queue add`. The default is 0, or 20 with manual rounds.",
+)
 feature_names_option = click.option(
     "--feature-names",
     type=parse_names,
@@ -84,7 +91,7 @@ feature_names_option = click.option(
     help="The feature columns, in the order of the model's input. Files may have any order.",
 )
 
-organization_option = click.option(
+unrecorded_directory_option = click.option(
     "--directory",
     type=DIRECTORY,
     required=True,
@@ -92,6 +99,20 @@ organization_option = click.option(
     show_envvar=True,
     help="The organization's directory.",
 )
+
+
+def organization_option(command: Command) -> Command:
+    """Add `--directory`, and record each run of `command` in that organization's security log."""
+
+    @functools.wraps(command)
+    def run_command(**arguments: Any) -> None:
+        from fedlabel.cli.command_events import record_command  # It loads the certificate code.
+
+        with record_command(arguments):
+            command(**arguments)
+
+    return unrecorded_directory_option(run_command)
+
 
 image_directory_option = click.option(
     "--image-directory",

@@ -20,6 +20,7 @@ from fedlabel.services.site.api.models import ModelApi
 from fedlabel.services.site.api.predictions import PredictionApi
 from fedlabel.services.site.api.quality import QualityApi
 from fedlabel.services.site.api.queue import QueueApi
+from fedlabel.services.site.api.requests import RequestApi
 from fedlabel.services.site.api.services import SiteServices
 from fedlabel.services.site.api.similar import SimilarApi
 from fedlabel.services.site.api.status import StatusApi
@@ -37,7 +38,8 @@ from fedlabel.services.site.rounds.uplink import Uplink
 from fedlabel.services.site.upload_process import UploadProcess
 from fedlabel.services.web.application import create_application, serve_application
 from fedlabel.services.web.common_api import CommonApi
-from fedlabel.services.web.concurrency import HandshakeLimiter, run_periodically
+from fedlabel.services.web.concurrency import run_periodically
+from fedlabel.services.web.events import EventRecorder
 from fedlabel.services.web.fencing import FencedStore
 from fedlabel.services.web.model_list import ModelListApi
 from fedlabel.services.worker.client.pool_client import open_worker_pool
@@ -60,6 +62,7 @@ _API_CLASSES = (
     PredictionApi,
     DefectApi,
     SimilarApi,
+    RequestApi,
     StatusApi,
     ClaimApi,
     ImageApi,
@@ -136,18 +139,23 @@ async def _serve_site(
 ) -> None:
     config, store = services.config, services.store
     check_dependencies = partial(services.check_readiness, etcd_store)
+    events = EventRecorder(config, etcd_store)
     common_api = CommonApi(
-        config, services.get_federation, store, check_dependencies, [store.exchange_accounts]
+        config,
+        services.get_federation,
+        store,
+        events,
+        check_dependencies,
+        [store.exchange_accounts],
     )
     apis = [*(api_class(services) for api_class in _API_CLASSES), ModelListApi(services.models)]
     application = create_application(config, "fedlabel site", _PAGE_DIRECTORY, common_api, *apis)
     tls_context = create_api_server_context(config.tls)
-    tls_context.sni_callback = HandshakeLimiter().admit_handshake
     async with (
-        serve_application(application, config.listen_address, tls_context),
+        serve_application(application, config.listen_address, tls_context, refuses_overload=True),
         asyncio.TaskGroup() as tasks,
     ):
-        tasks.create_task(common_api.accounts.synchronize_copies())
+        tasks.create_task(common_api.run_maintenance())
         tasks.create_task(services.uplink.maintain_links())
         tasks.create_task(services.pool.run_maintenance(store.verify_watermarks))
         tasks.create_task(store.event_replicator.run_passes())

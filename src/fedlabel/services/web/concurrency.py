@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import logging
-import ssl
 import time
 from collections.abc import Awaitable, Callable, Iterator
 from contextvars import Context
@@ -14,52 +13,33 @@ from fedlabel.services.web.problems import RateLimitError
 
 T = TypeVar("T")
 
-HANDSHAKES_PER_SECOND = 200
 _BURST_SECONDS = 2
 
 logger = logging.getLogger(__name__)
 
 
 class TokenBucket:
-    """Allows `rate` events per second, with bursts of twice that many."""
+    """Allows `rate` events per second, with bursts of `burst_count`, or else twice `rate`."""
 
-    def __init__(self, rate: int, event_name: str) -> None:
+    def __init__(self, rate: float, event_name: str, burst_count: int | None = None) -> None:
         self._rate = rate
         self._event_name = event_name
-        self._token_count = float(rate * _BURST_SECONDS)
+        self._token_count = self._burst_count = float(burst_count or rate * _BURST_SECONDS)
         self._refill_time = time.monotonic()
 
-    def take_token(self) -> None:
+    def try_take_token(self) -> bool:
         now = time.monotonic()
         refill_count = (now - self._refill_time) * self._rate
-        self._token_count = min(self._token_count + refill_count, self._rate * _BURST_SECONDS)
+        self._token_count = min(self._token_count + refill_count, self._burst_count)
         self._refill_time = now
         if self._token_count < 1:
-            raise RateLimitError(f"more than {self._rate} {self._event_name} per second")
+            return False
         self._token_count -= 1
+        return True
 
-
-class HandshakeLimiter:
-    """Refuses TLS handshakes before their key exchange, while too many arrive.
-
-    Clients that get no reply open further connections, whose handshakes delay the replies further.
-    """
-
-    def __init__(self) -> None:
-        self._bucket = TokenBucket(HANDSHAKES_PER_SECOND, "handshakes")
-        self._has_spare_time = True
-        """Each iteration of the event loop may exceed the rate by one handshake."""
-
-    def admit_handshake(self, *_: object) -> int | None:
-        """An `SSLContext.sni_callback`, which OpenSSL also calls without a server name."""
-        try:
-            self._bucket.take_token()
-        except RateLimitError:
-            if not self._has_spare_time:
-                return ssl.ALERT_DESCRIPTION_INTERNAL_ERROR
-            self._has_spare_time = False
-            asyncio.get_running_loop().call_soon(setattr, self, "_has_spare_time", True)
-        return None
+    def take_token(self) -> None:
+        if not self.try_take_token():
+            raise RateLimitError(f"more than {self._rate} {self._event_name} per second")
 
 
 class CoalescedRead(Generic[T]):
