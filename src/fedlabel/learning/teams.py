@@ -39,7 +39,9 @@ def fit_filled_batch(teams: Teams, budget: Budget) -> Teams:
     federation, min_count = teams.federation, teams.federation.daily_label_budget * _MIN_BATCH_SHARE
     while any(site.is_optional for site in federation.members):
         names = [site.name for site in federation.staffed_members]
-        slot_counts = slot_plans.plan_filled_batch(federation).slot_counts.tolist()
+        slot_counts = slot_plans.plan_filled_draw(
+            federation, budget.draw_count
+        ).slot_counts.tolist()
         bound = budget.compute_claim_bound(dict(zip(names, slot_counts, strict=True)))
         if (excess_count := bound - teams.daily_label_budget) <= 0:
             return teams._replace(federation=federation)
