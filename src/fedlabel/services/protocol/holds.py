@@ -3,6 +3,7 @@
 See journal/staged-rounds.md.
 """
 
+import math
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -47,6 +48,8 @@ _UNCACHED_SAMPLE_SECONDS = 4.0
 """For a sum of a later fit. It is not multiplied if only an erasure can void its prefetch."""
 _EARLY_RECORD_SECONDS = 0.3
 """For storing the charges of the tails, and a margin for steps that precede the tick."""
+_BARRIER_SECONDS = 0.3
+"""It precedes the tick, and shares its time with the handshake of the round's new connection."""
 _LABEL_READ_SECONDS = 4.0
 """From the first entry, to read the 50,000 labels of a full label file from the store."""
 _LABEL_SUM_SECONDS = 1.2
@@ -57,6 +60,10 @@ _VALUE_SECONDS = 2e-6
 """For each value of the opened sum and of the reply."""
 _MEMBER_SECONDS = 0.0004
 """For each member's signature and pairwise key."""
+_TAIL_MARGIN_SECONDS = 0.04
+_MARGIN_FREE_MEMBER_COUNT = 9
+"""An exchange lasts as long as any one site's overrun. So computing and storing each get this
+margin for each doubling of the members above that count. See journal/hundred-sites.md."""
 _VERIFIED_VALUE_SECONDS = 2e-8
 """For each value that a verifier hashes and adds."""
 _READ_FEATURE_COUNT = 192
@@ -124,6 +131,10 @@ def _compute_scan_seconds(state: PublicState, query: Query, width_factor: float)
     return width_factor * (_COHORT_SECONDS if isinstance(query, CohortQuery) else _TAIL_SECONDS)
 
 
+def _compute_margin_seconds(member_count: int) -> float:
+    return _TAIL_MARGIN_SECONDS * math.log2(max(1, member_count / _MARGIN_FREE_MEMBER_COUNT))
+
+
 def compute_hold(
     timing: TimingSettings, state: PublicState, request: Request, history: ServerHistory
 ) -> Hold:
@@ -148,9 +159,14 @@ def compute_hold(
     slots = draws[0] if draws else draw if isinstance(draw, DrawQuery) else state.batch
     lengths = [len(entry.total) for entry in entries] + [query.get_length() for query in queries]
     vectors = request.vectors.values() if isinstance(request, VerifyRequest) else ()
+    member_count = len(federation.members) if federation else 0
+    margin_seconds = 0.0 if vectors else _compute_margin_seconds(member_count)
+    has_barrier = any(isinstance(query, BarrierQuery) for query in queries)
     computing_seconds = (
         _COMPUTING_SECONDS
-        + _MEMBER_SECONDS * (len(federation.members) if federation else 0)
+        + margin_seconds
+        + _MEMBER_SECONDS * member_count
+        + _BARRIER_SECONDS * has_barrier
         + _VERIFIED_VALUE_SECONDS * sum(map(len, vectors))
         + _CATCH_UP_SECONDS * (not history.is_current)
         + sum(_compute_scan_seconds(state, query, width_factor) for query in scans)
@@ -164,9 +180,10 @@ def compute_hold(
     )
     storing_seconds = (
         _STORING_SECONDS
+        + margin_seconds
         + _CATCH_UP_SECONDS * (not history.is_current)
         + _LABEL_RECORD_SECONDS * reads_labels
-        + _EARLY_RECORD_SECONDS * (bool(scans) or any(isinstance(q, BarrierQuery) for q in queries))
+        + _EARLY_RECORD_SECONDS * (bool(scans) or has_barrier)
         + _VALUE_SECONDS * sum(lengths)
     )
     scale = min(1, timing.round_seconds / _MIN_UNSCALED_ROUND_SECONDS)
