@@ -19,8 +19,11 @@ def list_labels(site):
     return {item["frame_id"]: [item[name] for name in fields] for item in site.client.list_labels()}
 
 
-def test_loss_of_the_store_loses_no_label_and_repeats_no_frame(running_cluster, tmp_path):
-    site, backup = OperatedSite(running_cluster, "site_0", tmp_path), tmp_path / "backup"
+@pytest.mark.parametrize(("name", "has_backup"), [("site_0", True), ("site_2", False)])
+def test_loss_of_the_store_loses_no_label_and_repeats_no_frame(
+    running_cluster, tmp_path, name, has_backup
+):
+    site, backup = OperatedSite(running_cluster, name, tmp_path), tmp_path / "backup"
     site.client.upload_frames(site.write_frames(0))
     site.run_command("backup", backup)
     groups = site.run_until_labeled(0) | site.run_until_labeled(0)
@@ -35,7 +38,7 @@ def test_loss_of_the_store_loses_no_label_and_repeats_no_frame(running_cluster, 
     second = expert.claim_assignment()
 
     site.erase_nodes(Role.SITE_STORE)
-    site.run_command("restore", backup, "--workers-intact")
+    site.run_command("restore", backup if has_backup else "--without-backup", "--workers-intact")
     running_cluster.start()
     wait_until(lambda: not site.client.get_status()["protocol"]["is_restored"])
     assert len(expected) == len(groups) + 400

@@ -1,8 +1,10 @@
 """No repeated backup leaves less to restore. The workers are real, and the store is in memory."""
 
+import asyncio
 import contextlib
 import dataclasses
 import errno
+import shutil
 from pathlib import Path
 from unittest import mock
 
@@ -14,14 +16,16 @@ from msgspec.structs import replace
 from fedlabel.core import codec
 from fedlabel.core.masks import MaskingKey
 from fedlabel.core.state import PublicState
-from fedlabel.errors import ConflictError, InvalidInputError
-from fedlabel.operations.backup import create, restore, resume
+from fedlabel.errors import ConflictError, FormatError, InvalidInputError, NotFoundError
+from fedlabel.operations.backup import continuous, create, restore, resume, succession
 from fedlabel.operations.backup.accounts import read_account_table
-from fedlabel.operations.backup.archive import SNAPSHOT_FILE_NAME
+from fedlabel.operations.backup.bulk_writes import delete_prefix
+from fedlabel.operations.backup.encryption import get_key_file
 from fedlabel.operations.deployment.organization import create_masking_key
 from fedlabel.services.site.erasure import Eraser
 from fedlabel.services.site.labels.events import Assignment
 from fedlabel.services.site.labels.guards import DEPARTURE_KEY, REGRESSION_KEY
+from fedlabel.services.site.labels.tombstones import remove_erased_bodies, write_tombstones
 from fedlabel.services.site.ledger_replication import LedgerReplicator
 from fedlabel.services.site.queue.picks import create_assignments
 from fedlabel.services.site.rounds.state import SiteState
@@ -41,8 +45,10 @@ from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.pool.segment import Segment
 from fedlabel.storage.store.interface import iterate_items
 from fedlabel.storage.store.memory import MemoryStore
+from tests.support.backups import find_decrypted_objects, write_plain_backup
 from tests.support.cluster import FEATURE_COUNT, create_test_cluster
-from tests.support.worker_site import WorkerSite, create_batch
+from tests.support.sites import find_files
+from tests.support.worker_site import WorkerSite, create_batch, wait_until_true
 
 
 class SnapshotStore(MemoryStore):
@@ -168,17 +174,105 @@ async def test_overlapping_backup_is_refused(site, tmp_path, monkeypatch):
     assert (await create.create_backup(site.config, tmp_path)).manifest.count_frames() == 200
 
 
-async def test_backup_deletes_the_temporary_snapshot_of_a_killed_one(site, tmp_path):
+async def test_backup_deletes_the_temporary_files_of_a_killed_one(site, tmp_path):
+    await site.upload_frames(0)
     await create.create_backup(site.config, tmp_path)
-    content = (tmp_path / SNAPSHOT_FILE_NAME).read_bytes()
-    with replace_file(tmp_path / SNAPSHOT_FILE_NAME) as file:
-        file.write(content)
-        [temporary_path] = tmp_path.glob(".[0-9a-f]*")
-    temporary_path.write_bytes(content[:-1])
-    (tmp_path / ".htaccess").write_text("Require all denied")
+    with replace_file(tmp_path / "segments/ab-0-cd.enc"):
+        [temporary_path] = tmp_path.glob("segments/.[0-9a-f]*")
+    temporary_path.write_bytes(b"frames")
+    (tmp_path / "segments/.htaccess").write_text("Require all denied")
     await create.create_backup(site.config, tmp_path)
-    assert not temporary_path.exists()
-    assert (tmp_path / ".htaccess").exists()
+    assert not temporary_path.exists() and not (tmp_path / "segments/ab-0-cd.enc").exists()
+    assert (tmp_path / "segments/.htaccess").exists()
+
+
+async def test_unencrypted_backup_is_restored_and_its_update_encrypts_it(site, tmp_path):
+    await site.upload_frames(0)
+    await create.create_backup(site.config, tmp_path / "new")
+    write_plain_backup(site.config, tmp_path / "new", backup := tmp_path / "old")
+    (backup / ".0123abcd").write_bytes((backup / "snapshot.bin").read_bytes()[:-1])
+    (backup / ".htaccess").write_text("Require all denied")
+    shutil.copytree(backup, tmp_path / "unchanged")
+    assert find_files(backup, [b"frame-0-17"])
+    site.delete_segments(site.list_stored_names())
+    await create.create_backup(site.config, backup)
+    assert not find_files(backup, [b"frame-0-17", b"created_at"])
+    assert (backup / ".htaccess").exists()
+    for name in "unchanged", "old":
+        site.delete_segments(site.list_stored_names())
+        site.store = SnapshotStore()
+        assert (await restore.restore_site(site.config, tmp_path / name)).frame_count == 200
+
+
+async def test_backup_opens_with_its_key_file_or_a_masking_key_only(site, tmp_path):
+    await site.upload_frames(0)
+    await create.create_backup(site.config, backup := tmp_path / "backup")
+    assert find_decrypted_objects(site.config, backup, [b"frame-0-17"]) == {"segments"}
+    key_file = get_key_file(site.config).rename(tmp_path / "copy.key")
+    config = replace(site.config, masking_key_file=tmp_path / "absent.key")
+    with pytest.raises(InvalidInputError, match=r"backup\.key"):
+        await restore.restore_site(config, backup)
+    assert (await restore.restore_site(config, backup, key_file=key_file)).frame_count == 200
+    assert (await restore.restore_site(site.config, backup)).frame_count == 200
+
+
+async def test_changed_object_is_detected_and_the_next_backup_repairs_it(site, tmp_path):
+    await site.upload_frames(0)
+    await create.create_backup(site.config, tmp_path)
+    for pattern in "segments/*", "store/*":
+        path = max(tmp_path.glob(pattern))
+        content = path.read_bytes()
+        path.write_bytes(content[:20] + bytes([content[20] ^ 1]) + content[21:])
+        with hide_worker_files(), pytest.raises(FormatError, match="corrupt"):
+            await restore.restore_site(site.config, tmp_path)
+        if pattern == "segments/*":
+            await create.create_backup(site.config, tmp_path)
+            with hide_worker_files():
+                assert (await restore.restore_site(site.config, tmp_path)).frame_count == 200
+
+
+def hide_worker_files():
+    return mock.patch.object(WorkerLinks, "list_segments", mock.AsyncMock(return_value=[]))
+
+
+async def test_erasure_and_loss_of_the_store_during_a_continuous_backup(
+    site, tmp_path, monkeypatch
+):
+    async def wait_for_objects(frame_id, expected):
+        async def has_objects():
+            with contextlib.suppress(NotFoundError):
+                return find_decrypted_objects(site.config, tmp_path, [frame_id]) == expected
+
+        await wait_until_true(has_objects)
+
+    async def save_label(unit):
+        frame = Frame(unit, f"frame<{unit}>", np.ones(FEATURE_COUNT, np.float32))
+        event = Assignment(f"{unit:016x}", frame, "labeled", label=1)
+        await create_assignments(site.store, [event])
+
+    monkeypatch.setattr(continuous, "POLL_SECONDS", 0.05)
+    monkeypatch.setattr(continuous, "_RETRY_SECONDS", 0)
+    await save_label(7)
+    task = asyncio.create_task(continuous.run_continuous_backup(site.config, tmp_path, print))
+    await wait_for_objects(b"frame<7>", {"store"})
+    await save_label(8)
+    await wait_for_objects(b"frame<8>", {"events"})
+    await write_tombstones(site.store, [7, 8])
+    await remove_erased_bodies(site.store)
+    await site.store.commit({}, {f"{erased_units.DONE_ERASURE_PREFIX}{7:016x}": b""})
+    await wait_for_objects(b"frame<7>", set())
+    await wait_for_objects(b"frame<8>", set())
+    old_items = await site.store.read_snapshot()
+    await save_label(9)
+    await wait_for_objects(b"frame<9>", {"events"})
+    await delete_prefix(site.store, "")
+    with pytest.raises(ConflictError, match="erased"):
+        await asyncio.wait_for(task, 30)
+    site.store = SnapshotStore(item for item in old_items if "backups/" not in item.key)
+    monkeypatch.setattr(succession, "_has_lower_revision", lambda *_: False)
+    with pytest.raises(ConflictError, match="keep that backup"):
+        await create.create_backup(site.config, tmp_path)
+    await wait_for_objects(b"frame<9>", {"events"})
 
 
 async def test_backup_and_restore_keep_few_segments_open(site, tmp_path, monkeypatch):

@@ -94,7 +94,7 @@ def test_restore_after_a_lost_shard_keeps_the_other_candidates(running_cluster, 
     site.run_command("backup", backup)
     running_cluster.stop(site.servers)
     lost_path = next(backup.glob("segments/*"))
-    for path in [lost_path, *running_cluster.directory.rglob(lost_path.name)]:
+    for path in [lost_path, *running_cluster.directory.rglob(f"{lost_path.stem}.segment")]:
         path.unlink()
         path.write_bytes(b"corrupt")
     assert "corrupt" in site.run_failing_command("restore", backup)

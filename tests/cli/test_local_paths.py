@@ -25,10 +25,12 @@ def test_every_path_parameter_refuses_a_url(url):
             parameter.type.convert(url, parameter, None)
 
 
-def test_backup_to_a_url_writes_nothing_and_a_colon_is_allowed_elsewhere(tmp_path, monkeypatch):
+def test_backup_to_another_url_writes_nothing_and_a_colon_is_allowed_elsewhere(
+    tmp_path, monkeypatch
+):
     monkeypatch.chdir(tmp_path)
-    result = CliRunner().invoke(root_command, "backup s3://bucket/path --directory north")
-    assert result.exit_code == 2 and "s3: locations are not supported" in result.stderr
+    result = CliRunner().invoke(root_command, "backup gs://bucket/path --directory north")
+    assert result.exit_code == 2 and "gs: locations are not supported" in result.stderr
     assert list(tmp_path.iterdir()) == []
     for name in "./s3:/a", "12:30/a":
         line = f"coordinator init --host localhost --directory {name}"

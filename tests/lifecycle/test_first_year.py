@@ -26,6 +26,7 @@ from fedlabel.tools.faults.checker import check_promises
 from fedlabel.tools.faults.frames import CLASSES, create_upload
 from fedlabel.tools.faults.layout import get_organization, open_cluster
 from fedlabel.tools.faults.runner import finish_history
+from tests.support.backups import find_decrypted_objects
 from tests.support.cluster import wait_until
 from tests.support.commands import REPOSITORY, create_labeled_table, run_command
 from tests.support.manual import is_fedlabel_command, read_shell_lines
@@ -259,14 +260,17 @@ def erase_group(operators):
     patterns = [claim[key].encode() for key in ("group_id", "frame_id")]
     patterns.append(np.float32(claim["features"]).tobytes())
     operators.run_command("backup", backup, "--directory", "north")
-    assert find_files(backup, patterns) == {"north-backup", "segments"}
+    config = operators.cluster.configs[f"{NORTH}-server-0"]
+    assert find_decrypted_objects(config, backup, patterns) == {"store", "segments"}
+    assert find_files(backup, patterns) == set()
     assert find_files(operators.north_directory, patterns) >= {"segments", "wal", "snap", "archive"}
     start_time = time.time()
     with operators.kill_node("site_0-server-0", 5), operators.kill_node("site_0-store-1", 8):
         assert operators.run_next("frames erase")["frame_count"] >= 2
     operators.record(events.Erasure(start_time, time.time(), NORTH, claim["assignment_id"]))
     operators.run_next("backup")
-    assert find_files(operators.north_directory, patterns) | find_files(backup, patterns) == set()
+    assert find_files(operators.north_directory, patterns) == set()
+    assert find_decrypted_objects(config, backup, patterns) == set()
 
 
 @pytest.mark.exclusive

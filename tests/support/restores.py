@@ -3,26 +3,12 @@
 from fedlabel.core.mechanisms.sums import LabelQuery
 from fedlabel.operations.backup.bulk_writes import delete_prefix
 from fedlabel.operations.backup.store import restore_store
-from fedlabel.services.site.labels.copies import EventCopier
-from fedlabel.services.worker.event_copy import merge_copies
+from fedlabel.services.site.labels.copies import EventCopier, MemoryCopy
 from fedlabel.storage.store.interface import iterate_items
 from tests.support.charges import RecordObserver, run_round
 from tests.support.protocol import (
     create_alliance,
 )
-
-
-class MemoryCopy:
-    def __init__(self):
-        self.records = {}
-
-    async def find_missing(self, keys):
-        return [key for key in keys if key not in self.records]
-
-    async def write_records(self, records):
-        merge_copies(self.records, records)
-
-    erase_records = write_records
 
 
 async def create_backup(site):

@@ -22,7 +22,7 @@ def find_files(directory, patterns):
     names = set()
     for path in directory.rglob("*"):
         with contextlib.suppress(FileNotFoundError, IsADirectoryError):
-            if any(map(path.read_bytes().__contains__, patterns)):
+            if not path.is_socket() and any(map(path.read_bytes().__contains__, patterns)):
                 names.add(path.parent.name)
     return names
 

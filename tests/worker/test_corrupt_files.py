@@ -8,7 +8,8 @@ import pytest
 
 from fedlabel.core import codec
 from fedlabel.errors import NotFoundError
-from fedlabel.operations.backup.archive import BackupStorage
+from fedlabel.operations.backup.archive import Archive
+from fedlabel.operations.backup.encryption import Cipher
 from fedlabel.services.worker.storage import SegmentStorage, get_segment_path
 from fedlabel.services.worker.watermarks import Watermark, WatermarkStore
 
@@ -68,11 +69,11 @@ def test_an_unreadable_segment_is_kept_but_not_mapped(tmp_path, monkeypatch, cap
 
 
 def test_a_corrupt_segment_of_a_backup_is_kept(tmp_path):
-    path = get_segment_path(tmp_path, "ab-0-cd")
+    path = tmp_path / "segments/ab-0-cd.enc"
     path.parent.mkdir()
     path.write_bytes(bytes(4096))
-    with pytest.raises(NotFoundError):
-        BackupStorage(tmp_path).open("ab-0-cd")
+    with pytest.raises(NotFoundError, match="corrupt"):
+        Archive(tmp_path, Cipher(b"key")).read_segment("ab-0-cd")
     assert path.exists()
 
 

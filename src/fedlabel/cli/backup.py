@@ -11,11 +11,15 @@ import msgspec
 
 from fedlabel.cli.extractor_options import ImageOptions, image_options
 from fedlabel.cli.input_files import IMAGE_SUFFIXES, TABLE_SUFFIXES, require_files
-from fedlabel.cli.options import DIRECTORY, INPUT_FILE, organization_option, site_option
+from fedlabel.cli.local_paths import LOCATION
+from fedlabel.cli.options import INPUT_FILE, organization_option, site_option
 from fedlabel.cli.output import print_progress, print_result
 from fedlabel.cli.site_servers import find_site_servers, save_operator_token
 from fedlabel.errors import InvalidInputError
+from fedlabel.operations.backup.archive import Snapshot
+from fedlabel.operations.backup.continuous import run_continuous_backup
 from fedlabel.operations.backup.create import create_backup
+from fedlabel.operations.backup.encryption import get_key_file
 from fedlabel.operations.backup.restore import restore_site
 from fedlabel.operations.backup.resume import resume_uploads
 from fedlabel.storage.node.config import NodeConfig
@@ -28,36 +32,70 @@ def _format_time(unix_time: float) -> str:
     return datetime.fromtimestamp(unix_time, UTC).isoformat(timespec="seconds")
 
 
+def _describe_snapshot(snapshot: Snapshot, location: str) -> tuple[dict[str, object], str]:
+    frame_count, key_count = snapshot.manifest.count_frames(), len(snapshot.items)
+    text = f"Saved {frame_count:,} frames and {key_count:,} store keys in {location}."
+    if snapshot.unlisted_names:
+        text += (
+            f" It also holds {len(snapshot.unlisted_names):,} segment files of incomplete shards, "
+            "or unknown to the store. A restore recovers their frames, which are not counted here."
+        )
+    return {"site": snapshot.site, "frame_count": frame_count, "key_count": key_count}, text
+
+
 @click.command()
-@click.argument("output_directory", type=DIRECTORY)
+@click.argument("location", type=LOCATION)
 @organization_option
 @site_option
+@click.option(
+    "--continuous",
+    is_flag=True,
+    help="Keep running. Copy new labels every 2 s, and all else after each round and erasure, "
+    "and every 10 minutes.",
+)
 @click.option(
     "--skip-lost-shards",
     is_flag=True,
     help="Leave out the frames of shards that have no reachable replica.",
 )
 def backup(
-    output_directory: Path, directory: Path, site: str | None, skip_lost_shards: bool
+    location: str, directory: Path, site: str | None, continuous: bool, skip_lost_shards: bool
 ) -> None:
-    """Back up a running site. A second run into OUTPUT_DIRECTORY copies only new segments."""
+    """Write an encrypted backup of a running site. A second run copies only what is new.
+
+    LOCATION is a directory or s3://BUCKET/PREFIX, on storage that your organization controls. S3
+    needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, and reads AWS_ENDPOINT_URL, AWS_REGION and
+    AWS_CA_BUNDLE.
+    """
+    if continuous and skip_lost_shards:
+        raise click.UsageError("--continuous cannot be combined with --skip-lost-shards")
     config = find_site_servers(directory, site)[0]
-    print_progress(f"Backing up {config.site}")
-    snapshot = asyncio.run(
-        create_backup(config, output_directory, skips_lost_shards=skip_lost_shards)
+    key_file = get_key_file(config)
+    print_progress(
+        f"Backing up {config.site}. The backup is encrypted with the key in {key_file}.\n"
+        "Keep a copy of the site's directory with that file, without nodes/*/data, away from the "
+        "site's hosts and apart from the backup. Without it, nobody can restore the backup."
     )
-    frame_count, key_count = snapshot.manifest.count_frames(), len(snapshot.items)
-    text = f"Saved {frame_count:,} frames and {key_count:,} store keys in {output_directory}."
-    if file_count := len(set(snapshot.list_file_names()) - set(snapshot.manifest.locate_files())):
-        text += (
-            f" It also holds {file_count:,} segment files of incomplete shards, or unknown to the "
-            "store. Their frames are not counted here, and a restore recovers them."
-        )
-    print_result({"site": snapshot.site, "frame_count": frame_count, "key_count": key_count}, text)
+    if continuous:
+
+        def report_snapshot(snapshot: Snapshot) -> None:
+            text = _describe_snapshot(snapshot, location)[1]
+            print_progress(f"{_format_time(snapshot.created_at)} {text}")
+
+        return asyncio.run(run_continuous_backup(config, location, report_snapshot))
+    snapshot = asyncio.run(create_backup(config, location, skips_lost_shards=skip_lost_shards))
+    document, text = _describe_snapshot(snapshot, location)
+    return print_result(document | {"key_file": str(key_file)}, text)
 
 
 @click.command()
-@click.argument("backup_directory", type=DIRECTORY)
+@click.argument("location", type=LOCATION, required=False)
+@click.option(
+    "--key-file", type=INPUT_FILE, help="The backup's key. [default: DIRECTORY/backup.key]"
+)
+@click.option(
+    "--without-backup", is_flag=True, help="Use only what the store and the workers still hold."
+)
 @organization_option
 @site_option
 @click.option(
@@ -67,6 +105,11 @@ def backup(
     "all tokens, and refuses uploads until `fedlabel resume-uploads`.",
 )
 @click.option(
+    "--keep-tokens",
+    is_flag=True,
+    help="Confirm that no account was removed after the backup's last snapshot.",
+)
+@click.option(
     "--skip-key-check",
     is_flag=True,
     help="Confirm that the backup belongs to this federation, although none of its keys is known.",
@@ -74,13 +117,16 @@ def backup(
 @click.option(
     "--skip-unreadable-labels",
     is_flag=True,
-    help="Discard the store's labels that cannot be decoded, instead of stopping.",
+    help="Discard the labels that cannot be decoded, instead of stopping.",
 )
 def restore(
-    backup_directory: Path,
+    location: str | None,
+    key_file: Path | None,
+    without_backup: bool,
     directory: Path,
     site: str | None,
     workers_intact: bool,
+    keep_tokens: bool,
     skip_key_check: bool,
     skip_unreadable_labels: bool,
 ) -> None:
@@ -88,22 +134,27 @@ def restore(
 
     The site's store members and workers must be running, and its site servers stopped.
     """
+    if without_backup == bool(location):
+        raise click.UsageError("give either the backup's LOCATION or --without-backup")
     config = find_site_servers(directory, site)[0]
     print_progress(f"Restoring {config.site}")
     result = asyncio.run(
         restore_site(
             config,
-            backup_directory,
+            location,
+            key_file=key_file,
             are_workers_intact=workers_intact,
+            keeps_tokens=keep_tokens,
             skips_key_check=skip_key_check,
             skips_unreadable_labels=skip_unreadable_labels,
         )
     )
+    source = f"the backup of {_format_time(result.backup_time)}" if location else config.site
     lines = [
-        f"Restored the backup of {_format_time(result.backup_time)}: {result.frame_count:,} "
+        f"Restored {source}: {result.frame_count:,} "
         f"frames, of which {result.recovered_frame_count:,} were recovered from the workers."
     ]
-    if result.is_store_kept:
+    if result.is_store_kept and location:
         lines.append("The store was not older than the backup, so its labels and ledger were kept.")
     document = msgspec.to_builtins(result)
     lines += save_operator_token(directory, document.pop("operator_token"))

@@ -23,6 +23,21 @@ class _LocalPath(click.Path):
         return super().convert(value, param, ctx)
 
 
+class _Location(click.ParamType[str]):
+    name = "location"
+
+    def convert(self, value: Any, param: click.Parameter | None, ctx: click.Context | None) -> str:
+        if not value:
+            self.fail("it is empty", param, ctx)
+        if not value.startswith("s3://"):
+            _LocalPath(click.Path(file_okay=False)).convert(value, param, ctx)
+        return str(value)
+
+
+LOCATION = _Location()
+"""A directory or an s3:// URL."""
+
+
 def require_local_paths(command: click.Command) -> None:
     """Make every `click.Path` parameter of `command` and its subcommands refuse a URL."""
     for subcommand in getattr(command, "commands", {}).values():

@@ -15,7 +15,7 @@ from fedlabel.errors import FedlabelError
 COMMANDS = {
     "alliance": ("alliance:alliance", "Rebuild a lost alliance store from the sites."),
     "audit": ("audit:audit", "Recompute a site's privacy spend, or run a privacy audit."),
-    "backup": ("backup:backup", "Copy a running site's store and frames to a directory."),
+    "backup": ("backup:backup", "Back up a running site to a directory or to S3."),
     "benchmark": ("benchmark:benchmark", "Time rounds on a local cluster."),
     "certificates": ("organization:certificates", "Renew an organization's certificates."),
     "camera": ("accounts:camera", "Add, remove or list accounts that only send frames."),

@@ -1,5 +1,7 @@
 """`fedlabel status`: the content of a dashboard, for a terminal."""
 
+from datetime import timedelta
+
 import click
 
 from fedlabel.cli.connection import client_options
@@ -46,6 +48,13 @@ def _describe_quality(quality: JsonObject) -> str | None:
     return None
 
 
+def _describe_backup(backup: JsonObject | None) -> str:
+    if not backup:
+        return "none"
+    age, kind = timedelta(seconds=round(backup["age_seconds"])), "continuous, "
+    return f"{age} old, {kind * backup['is_continuous']}in {backup['location']}"
+
+
 def _format_site(status: JsonObject) -> list[str]:
     pool, protocol, privacy = status["pool"], status["protocol"], status["privacy"]
     counts, uploads, quality = status["labeling"], status["uploads"], status["quality"]
@@ -62,6 +71,7 @@ def _format_site(status: JsonObject) -> list[str]:
         ("Next admission", status["schedule"]["next_admission_at"] or "the next manual round"),
         ("Pool", f"{pool['frame_count']:,} frames, {pool['byte_count'] / 1e6:,.1f} MB a replica"),
         ("Shards", "{shard_count}, {under_replicated_shard_count} under-replicated".format(**pool)),
+        ("Backup", _describe_backup(status.get("backup"))),
         ("Coverage", coverage if protocol.get("has_coverage", True) else None),
         ("Round", protocol["round_index"]),
         ("Next round", describe_schedule(status["schedule"])),

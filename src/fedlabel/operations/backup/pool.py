@@ -1,7 +1,6 @@
 """Builds a new pool from a backup and from the files that survive on the workers."""
 
 import asyncio
-import contextlib
 import functools
 import math
 from collections.abc import Collection, Iterable, Sequence
@@ -9,8 +8,10 @@ from collections.abc import Collection, Iterable, Sequence
 import numpy as np
 from msgspec.structs import replace
 
-from fedlabel.errors import NotFoundError
+from fedlabel.errors import FormatError, NotFoundError, UnavailableError
+from fedlabel.operations.backup.archive import TRANSFER_COUNT, Archive
 from fedlabel.operations.backup.survivors import OLDEST_SEQUENCE, RowCopier, list_row_keys
+from fedlabel.services.web.concurrency import map_concurrently
 from fedlabel.services.worker.client.compaction import Compactor
 from fedlabel.services.worker.client.ingestion import Ingestor
 from fedlabel.services.worker.client.links import WorkerLinks
@@ -18,7 +19,13 @@ from fedlabel.services.worker.client.reads import ShardReader
 from fedlabel.services.worker.client.upload_index import IndexCache
 from fedlabel.services.worker.client.writes import SegmentWriter
 from fedlabel.services.worker.frame_registry import add_group_links
-from fedlabel.services.worker.manifest import EPOCH_WINDOW, Manifest, ManifestStore, place_shards
+from fedlabel.services.worker.manifest import (
+    EPOCH_WINDOW,
+    Manifest,
+    ManifestStore,
+    SegmentEntry,
+    place_shards,
+)
 from fedlabel.services.worker.storage import SegmentStorage, parse_file_name
 from fedlabel.storage.pool.hash_segment import NO_HASHES, build_hash_segment
 from fedlabel.storage.pool.hashing import Domain, get_shards, hash_text, hash_units, hash_vectors
@@ -30,7 +37,7 @@ from fedlabel.storage.store.interface import Store
 class SegmentSources:
     """The files of a backup and of all workers, of any pool."""
 
-    def __init__(self, links: WorkerLinks, backup: SegmentStorage) -> None:
+    def __init__(self, links: WorkerLinks, backup: Archive | None) -> None:
         self.holders: dict[str, list[str]] = {}
         """The workers that hold each file. The list is empty if only the backup does."""
         self.names_by_digest: dict[bytes, str] = {}
@@ -58,9 +65,17 @@ class SegmentSources:
         return max(last_epochs, default=0) > epoch + EPOCH_WINDOW
 
     async def read_segment(self, name: str) -> Segment:
-        with contextlib.suppress(NotFoundError):
-            return self._backup.open(name)
-        return Segment(await self._links.get_segment(self.holders[name], name))
+        """The workers come first, because the backup may be behind a slow link."""
+        try:
+            data = await self._links.get_segment(self.holders[name], name)
+            return await asyncio.to_thread(Segment, data)
+        except UnavailableError:
+            if not (self._backup and self._backup.has_segment(name, None)):
+                raise
+        try:
+            return await asyncio.to_thread(self._backup.read_segment, name)
+        except NotFoundError as error:
+            raise FormatError(f"{error}; use another backup") from error
 
 
 def count_missing_fingerprints(manifest: Manifest, expected_counts: Sequence[int]) -> np.ndarray:
@@ -95,19 +110,18 @@ class PoolRebuilder:
         manifest = await self.manifests.update(
             lambda created: replace(backup, pool_id=created.pool_id, shards=shards)
         )
-        keys = []
-        for shard in shards:
-            for entry in shard.segments:
-                name = manifest.get_file_name(entry)
-                segment = await sources.read_segment(sources.names_by_digest[entry.digest])
-                keys.append(list_row_keys(segment.get_rows()))
-                await asyncio.gather(
-                    *(
-                        self._links.put_segment(item, name, segment.buffer)
-                        for item in shard.replicas
-                    )
-                )
-        return RowCopier(keys)
+        files = [(entry, shard.replicas) for shard in shards for entry in shard.segments]
+        has_survivors = bool(sources.names_by_digest.keys() - {entry.digest for entry, _ in files})
+
+        async def upload_file(file: tuple[SegmentEntry, Sequence[str]]) -> np.ndarray:
+            segment = await sources.read_segment(sources.names_by_digest[file[0].digest])
+            name, buffer = manifest.get_file_name(file[0]), segment.buffer
+            await asyncio.gather(*(self._links.put_segment(item, name, buffer) for item in file[1]))
+            if not has_survivors:
+                return NO_HASHES
+            return await asyncio.to_thread(lambda: list_row_keys(segment.get_rows()))
+
+        return RowCopier(await map_concurrently(upload_file, files, TRANSFER_COUNT))
 
     async def recover_files(
         self,

@@ -18,7 +18,15 @@ from fedlabel.operations.backup.accounts import (
     read_account_table,
     recover_accounts,
 )
-from fedlabel.operations.backup.archive import BackupStorage, count_hashes, read_snapshot
+from fedlabel.operations.backup.archive import (
+    SNAPSHOT_NAME,
+    Archive,
+    Snapshot,
+    count_hashes,
+    open_location,
+)
+from fedlabel.operations.backup.create import read_site_items
+from fedlabel.operations.backup.encryption import read_cipher
 from fedlabel.operations.backup.pool import (
     PoolRebuilder,
     SegmentSources,
@@ -29,6 +37,7 @@ from fedlabel.operations.backup.store import StagedRestore, convert_classes
 from fedlabel.operations.backup.survivors import OLDEST_SEQUENCE
 from fedlabel.operations.deployment.organization import Organization
 from fedlabel.operations.deployment.setup import write_client_file
+from fedlabel.operations.migration.backups import find_plain_backup
 from fedlabel.operations.migration.stores import migrate_site_store
 from fedlabel.services.site.erasure import Eraser
 from fedlabel.services.site.event_replication import EventReplicator, read_worker_copies
@@ -39,8 +48,15 @@ from fedlabel.services.worker.client.erasure import PoolEraser
 from fedlabel.services.worker.client.links import WorkerLinks
 from fedlabel.services.worker.client.pool_client import open_worker_links
 from fedlabel.services.worker.erased_units import list_erased_units, merge_erased_units
+from fedlabel.services.worker.event_copy import merge_copies
 from fedlabel.services.worker.ledger_replica import LEDGER_READ_PATH, LedgerReplica
-from fedlabel.services.worker.manifest import MANIFEST_KEY, Manifest, ManifestStore
+from fedlabel.services.worker.manifest import (
+    MANIFEST_KEY,
+    Manifest,
+    ManifestStore,
+    create_manifest,
+    read_stored_manifest,
+)
 from fedlabel.services.worker.storage import SegmentStorage, parse_file_name
 from fedlabel.services.worker.transport import TRANSFER_TIMEOUT_SECONDS
 from fedlabel.services.worker.watermarks import ACCOUNT_TABLE_PATH, WATERMARK_PATH, Watermark
@@ -49,7 +65,7 @@ from fedlabel.storage.node.clock import create_clock
 from fedlabel.storage.node.config import NodeConfig
 from fedlabel.storage.node.federation_file import watch_federation
 from fedlabel.storage.node.masking_keys import read_masking_keys
-from fedlabel.storage.store.etcd import open_store
+from fedlabel.storage.store.etcd import EtcdStore, open_store
 from fedlabel.storage.store.interface import Store
 
 T = TypeVar("T")
@@ -75,44 +91,59 @@ class RestoreResult(msgspec.Struct, frozen=True):
 
 async def restore_site(
     config: NodeConfig,
-    directory: Path,
+    location: str | Path | None,
     *,
+    key_file: Path | None = None,
     are_workers_intact: bool = False,
+    keeps_tokens: bool = False,
     skips_key_check: bool = False,
     skips_unreadable_labels: bool = False,
 ) -> RestoreResult:
     """Restore the site of the server `config`. After an interruption, repeat the call.
 
+    Without a `location`, the site's store and its workers are the only sources.
+
     `are_workers_intact` states that the workers still hold every upload and revocation, so that
     uploads and tokens stay valid. It is off because rolled-back disks look intact. Turn it on if
     only the store was lost. See journal/backup-and-restore.md.
 
+    `keeps_tokens` states that no account was removed since the backup, which nothing can verify.
     `skips_key_check` accepts a backup whose masking keys are all unknown to the site.
-    `skips_unreadable_labels` discards the labels of the store that cannot be decoded.
+    `skips_unreadable_labels` discards the labels that cannot be decoded.
     """
-    snapshot = read_snapshot(directory, config.site)
-    storage = _open_verified_segments(directory, snapshot.list_file_names())
+    archive = _open_archive(config, location, key_file) if location else None
+    snapshot = archive.read_snapshot() if archive else None
     check_servers_stopped(config)
     async with open_store(config) as store, open_worker_links(config) as links:
         with contextlib.suppress(FormatError, UnavailableError):  # It may be unreadable.
             await migrate_site_store(store, config.site)
         current_items = await store.read_snapshot()
+        snapshot = snapshot or await _describe_survivors(config, store, links)
         restore = StagedRestore(snapshot.items, current_items, skips_unreadable_labels)
+        records, backup_time = await read_worker_copies(links), snapshot.created_at
+        for pack in archive.read_packs(archive.list_pack_names()) if archive else ():
+            with restore.unreadable.skip_record("an object of the backup", holds_labels=True):
+                if isinstance(pack, FormatError):
+                    raise pack
+                merge_copies(records, pack.records)
+                backup_time = max(backup_time, pack.saved_at)
         federation = watch_federation(config)()
         if not skips_key_check:
             known_keys = _list_known_keys(config, federation)
             await restore.check_federation(snapshot.masking_keys, known_keys)
         base = await restore.select_newer_copy(
-            snapshot.manifest, federation.former_class_names, await read_worker_copies(links)
+            snapshot.manifest, federation.former_class_names, records
         )
         await restore.mark_departure(config.site, federation)
         merge_erased_units(config, await list_erased_units(restore.other))
         merge_erased_units(config, (await read_index(restore.staging)).table.list_units("erased"))
-        replica, sources = await _read_ledger_replica(links), SegmentSources(links, storage)
+        replica, sources = await _read_ledger_replica(links), SegmentSources(links, archive)
         pool_id = base.pool_id
         if replica and replica.pool_id not in base.obsolete_pool_ids:
             pool_id = replica.pool_id
-        await sources.locate_files(snapshot.list_file_names(), pool_id)
+        await sources.locate_files(snapshot.list_file_names() if archive else (), pool_id)
+        if archive:
+            _check_segments(archive, snapshot, sources.holders)
         if are_workers_intact:
             _check_workers_intact(links.list_worker_names(), sources.holders, base)
         elif replica:  # Workers that may have been rolled back cannot attest the head of the log.
@@ -144,9 +175,11 @@ async def restore_site(
             links, ACCOUNT_TABLE_PATH, AccountTable(key_id=config.key_id), AccountTable
         )
         tables.append(await read_account_table(restore.other))
-        token = await recover_accounts(config, restore.staging, tables, are_workers_intact)
-        keeps_tokens = not (token or config.is_local_cluster)
-        fallback_token = await add_fallback_operator(restore.staging) if keeps_tokens else None
+        token = await recover_accounts(
+            config, restore.staging, tables, are_workers_intact or keeps_tokens
+        )
+        needs_fallback = not (token or config.is_local_cluster)
+        fallback_token = await add_fallback_operator(restore.staging) if needs_fallback else None
         await _start_generation(restore.staging, links)
         check_servers_stopped(config)
         retired_count = await restore.write_store(
@@ -158,7 +191,7 @@ async def restore_site(
     frame_count = manifest.count_frames()
     recovered_count = max(0, frame_count - snapshot.manifest.count_frames())
     return RestoreResult(
-        snapshot.created_at,
+        backup_time,
         frame_count,
         recovered_count,
         restore.keeps_current,
@@ -211,17 +244,39 @@ async def _start_generation(staging: Store, links: WorkerLinks) -> None:
     await staging.commit({}, {GENERATION_KEY: codec.encode(generation)})
 
 
-def _open_verified_segments(directory: Path, names: Sequence[str]) -> SegmentStorage:
-    storage = BackupStorage(directory)
-    for name in names:
-        try:
-            storage.open(name)
-        except NotFoundError as error:
+def _open_archive(config: NodeConfig, location: str | Path, key_file: Path | None) -> Archive:
+    objects = open_location(location)
+    if plain := find_plain_backup(location, config.site):
+        return plain
+    try:
+        objects.read_object(SNAPSHOT_NAME)
+    except NotFoundError as error:
+        raise InvalidInputError(
+            f"{location} holds no complete backup: {SNAPSHOT_NAME} is missing"
+        ) from error
+    archive = Archive(location, read_cipher(config, objects, key_file))
+    archive.list_objects()
+    return archive
+
+
+async def _describe_survivors(config: NodeConfig, store: EtcdStore, links: WorkerLinks) -> Snapshot:
+    manifest = await read_stored_manifest(store) or create_manifest(links.get_worker_hosts())
+    now = create_clock(config.clock_file)()
+    return Snapshot(config.site, now, await read_site_items(store), manifest)
+
+
+def _check_segments(
+    archive: Archive, snapshot: Snapshot, holders: Mapping[str, Sequence[str]]
+) -> None:
+    """Fail early. A file's content is verified when it is read, before the store is changed."""
+    manifest, sizes = snapshot.manifest, dict[str, int | None].fromkeys(snapshot.unlisted_names)
+    for entry in (entry for shard in manifest.shards for entry in shard.segments):
+        sizes[manifest.get_file_name(entry)] = entry.byte_count
+    for name, byte_count in sizes.items():
+        if not (holders[name] or archive.has_segment(name, byte_count)):
             raise FormatError(
-                f"segment {name} in {directory} is missing or corrupt; "
-                "repeat the command after a read error, or else use another backup"
-            ) from error
-    return storage
+                f"segment {name} of the backup is missing or corrupt; use another one"
+            )
 
 
 def _check_workers_intact(

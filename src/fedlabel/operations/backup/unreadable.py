@@ -22,8 +22,8 @@ class UnreadableRecords:
         except (FormatError, UnavailableError) as error:
             if holds_labels and not self._skips_labels:
                 raise FormatError(
-                    f"nothing was restored, because {name} in the site's store is unreadable "
-                    f"({error}), and may hold a label that the backup lacks. Use the release that "
-                    "wrote the store, or pass --skip-unreadable-labels to discard such records"
+                    f"nothing was restored, because {name} is unreadable ({error}), and may hold "
+                    "the only copy of a label. Use the release that wrote it, or pass "
+                    "--skip-unreadable-labels to discard such records"
                 ) from error
             self.reasons.setdefault(name, str(error))

@@ -156,12 +156,13 @@ async def _wait_for_first(tasks: Sequence[asyncio.Task[None]], timeout_seconds: 
             return
 
 
-async def read_worker_copies(links: WorkerLinks) -> Records:
-    """Return the union of the copies. Every worker must answer."""
+async def read_worker_copies(links: WorkerLinks, skips_unreachable: bool = False) -> Records:
+    """Return the union of the copies."""
     records: Records = {}
     for worker in links.list_worker_names():
         path, after = event_copy.EVENTS_READ_PATH, ""
-        while page := await links.call(worker, path, after, Records, TRANSFER_TIMEOUT_SECONDS):
-            event_copy.merge_copies(records, page)
-            after = max(page)
+        with contextlib.suppress(*[UnavailableError] * skips_unreachable):
+            while page := await links.call(worker, path, after, Records, TRANSFER_TIMEOUT_SECONDS):
+                event_copy.merge_copies(records, page)
+                after = max(page)
     return records

@@ -5,7 +5,7 @@ import contextlib
 import logging
 import ssl
 import time
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterable, Iterator
 from contextvars import Context
 from typing import Generic, NoReturn, TypeVar
 
@@ -13,6 +13,7 @@ from fedlabel.errors import FedlabelError
 from fedlabel.services.web.problems import RateLimitError
 
 T = TypeVar("T")
+R = TypeVar("R")
 
 HANDSHAKES_PER_SECOND = 200
 _BURST_SECONDS = 2
@@ -112,6 +113,26 @@ class PriorityGate:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(timeout_seconds):
                     await self._is_idle.wait()
+
+
+async def map_concurrently(
+    function: Callable[[T], Awaitable[R]], items: Iterable[T], max_count: int
+) -> list[R]:
+    """Return the results in order. The first error cancels the other calls, and is raised."""
+    results: dict[int, R] = {}
+    indexed_items = enumerate(items)
+
+    async def run_calls() -> None:
+        for index, item in indexed_items:
+            results[index] = await function(item)
+
+    tasks = [asyncio.create_task(run_calls()) for _ in range(max_count)]
+    try:
+        await asyncio.gather(*tasks)
+    finally:
+        for task in tasks:
+            task.cancel()
+    return [results[index] for index in range(len(results))]
 
 
 def discard_result(future: asyncio.Future[T]) -> None:

@@ -63,8 +63,6 @@ class _OpenFile(NamedTuple):
 class SegmentStorage:
     """Verifies a file before its first use and after any change, and deletes it if corrupt."""
 
-    deletes_corrupt_files = True
-
     def __init__(self, data_directory: Path) -> None:
         self._data_directory = data_directory
         self._directory = get_segment_path(data_directory, "").parent
@@ -177,7 +175,7 @@ class SegmentStorage:
         _logger.error("cannot use segment %s: %s", name, error)
         self.corrupt_count += 1
         self.close(name)
-        if self.deletes_corrupt_files and not isinstance(error.__cause__, OSError):
+        if not isinstance(error.__cause__, OSError):
             self.delete(name)
         return NotFoundError(f"segment {name} is corrupt on this node")
 

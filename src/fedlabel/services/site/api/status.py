@@ -15,6 +15,11 @@ from fedlabel.services.site.api.warnings import (
     list_pool_warnings,
     list_protocol_warnings,
 )
+from fedlabel.services.site.backup_status import (
+    BackupStatus,
+    list_backup_warnings,
+    read_backup_status,
+)
 from fedlabel.services.site.evaluation.quality import QualityReport, read_report
 from fedlabel.services.site.labels.assignments import LabelingCounts
 from fedlabel.services.site.labels.guards import WRITE_GUARDS
@@ -60,6 +65,7 @@ class SiteStatus(msgspec.Struct, frozen=True):
     stalled_sites: dict[str, str]
     uploads: UploadTotals
     quality: QualityReport
+    backup: BackupStatus | None
 
 
 class StatusApi:
@@ -104,6 +110,7 @@ class StatusApi:
         quality = await read_report(services.store)
         approval = await services.models.get_approval()
         quality = replace(quality, approved_version=approval.version if approval else None)
+        backup = await read_backup_status(services.store, services.clock())
         warnings = [
             *list_guard_warnings(*await services.store.get_many(list(WRITE_GUARDS))),
             *list_link_warnings(services.uplink),
@@ -111,6 +118,7 @@ class StatusApi:
             *list_clock_warnings(protocol.batch),
             *list_pool_warnings(pool, uploads),
             *list_copy_warnings(services.store.event_replicator.has_working_copy()),
+            *list_backup_warnings(backup),
             *list_health_warnings(services.config, nodes),
             *quality.warnings,
         ]
@@ -128,6 +136,7 @@ class StatusApi:
             stalled_sites,
             uploads,
             quality,
+            backup,
         )
 
     @endpoint("GET", "/metrics", OBSERVER, download_type=METRICS_TYPE)
@@ -153,7 +162,7 @@ def _create_gauges(status: SiteStatus) -> list[Metric]:
     }
     spends = {purpose: spend.rho_spent for purpose, spend in privacy.spend_by_purpose.items()}
     epsilon, spends = (None, {}) if privacy.is_provisional else (privacy.epsilon_spent, spends)
-    links, uploads = status.coordinator_links, status.uploads
+    links, uploads, backup = status.coordinator_links, status.uploads, status.backup
     rows = {
         "accepted": uploads.accepted_count,
         "duplicate": uploads.duplicate_count,
@@ -178,6 +187,12 @@ def _create_gauges(status: SiteStatus) -> list[Metric]:
         create_gauge("exhausted_units", "Units out of budget.", privacy.exhausted_unit_count),
         create_labeled_gauge("coordinator_connected", "1 if the link is up.", "url", links),
         create_gauge("blocking_batch", "1 if a late batch waits here.", protocol.is_blocking_batch),
+        create_gauge(
+            "backup_age_seconds", "Of the labels.", backup.age_seconds if backup else None
+        ),
+        create_gauge(
+            "backup_continuous", "1 if continuous.", bool(backup and backup.is_continuous)
+        ),
         create_gauge("warnings", "Warnings in the status.", len(status.warnings)),
         create_version_metric({status.site: protocol.versions}),
         *create_batch_gauges(protocol.batch),

@@ -24,7 +24,7 @@ from fedlabel.services.site.labels.guards import read_generation
 from fedlabel.services.site.labels.index import NO_PUBLICATIONS, find_last_rows
 from fedlabel.services.site.labels.pages import PAGE_SUFFIX, format_page_key
 from fedlabel.services.worker.erased_units import DONE_ERASURE_PREFIX
-from fedlabel.services.worker.event_copy import Records
+from fedlabel.services.worker.event_copy import Records, merge_copies
 from fedlabel.services.worker.frame_registry import REGISTRY_PREFIXES, VERSION_KEY
 from fedlabel.storage.store.blobs import Blob, read_blob
 from fedlabel.storage.store.interface import (
@@ -53,6 +53,21 @@ class CopyTarget(Protocol):
     async def write_records(self, records: Records) -> None: ...
 
     async def erase_records(self, records: Records) -> None: ...
+
+
+class MemoryCopy:
+    """A `CopyTarget`."""
+
+    def __init__(self) -> None:
+        self.records: Records = {}
+
+    async def find_missing(self, keys: list[str]) -> list[str]:
+        return [key for key in keys if key not in self.records]
+
+    async def write_records(self, records: Records) -> None:
+        merge_copies(self.records, records)
+
+    erase_records = write_records
 
 
 def extract_records(writes: log.Writes, generation: int) -> Records:

@@ -75,7 +75,15 @@ function renderFigures({ labeling, pool, privacy, protocol }) {
   ];
 }
 
-function renderPool({ pool, schedule, uploads }) {
+function describeBackup(backup) {
+  if (!backup) return "none";
+  const units = [["days", 86400], ["h", 3600], ["min", 60]];
+  const [unit, seconds] = units.find(([, size]) => backup.age_seconds >= 2 * size) ?? ["s", 1];
+  const age = `${Math.floor(backup.age_seconds / seconds)} ${unit}`;
+  return backup.is_continuous ? `${age}, continuous` : age;
+}
+
+function renderPool({ backup, pool, schedule, uploads }) {
   return createPanel(
     "Ingestion",
     createTable([
@@ -92,6 +100,7 @@ function renderPool({ pool, schedule, uploads }) {
       ["Shards", formatCount(pool.shard_count)],
       ["Under-replicated shards", formatCount(pool.under_replicated_shard_count)],
       ["Unavailable shards", formatCount(pool.unavailable_shard_count)],
+      ["Age of the backup", describeBackup(backup)],
     ]),
   );
 }
