@@ -30,6 +30,8 @@ def test_loss_of_the_store_loses_no_label_and_repeats_no_frame(
     site.client.import_labels(site.write_frames(1, row_count=400, label="normal"), confirm=True)
     site.run_command("labels", "correct", "cold_cell", "--group-id", "1-0")
     site.client.start_erasure(group_id="1-1")
+    wait_until(lambda: "erasure" in str(list(site.client.iterate_events())))
+    security_events = list(site.client.iterate_events())
     queue_frames(running_cluster, site.name, ["answered", "open"])
     expert = running_cluster.create_site_client(site.name, 0)
     expected, first = list_labels(site), expert.claim_assignment()
@@ -43,6 +45,7 @@ def test_loss_of_the_store_loses_no_label_and_repeats_no_frame(
     wait_until(lambda: not site.client.get_status()["protocol"]["is_restored"])
     assert len(expected) == len(groups) + 400
     assert list_labels(site) == expected
+    assert list(site.client.iterate_events())[: len(security_events)] == security_events
     states = {item["assignment_id"]: item["state"] for item in site.client.list_assignments()}
     assert states[second["assignment_id"]] == "cancelled"
     assert groups.isdisjoint(site.run_until_labeled(0) | site.run_until_labeled(0))

@@ -18,6 +18,7 @@ from fedlabel.operations.backup.store import restore_store
 from fedlabel.services.site.event_replication import EventReplicator, read_worker_copies
 from fedlabel.services.site.labels import imports, log
 from fedlabel.services.site.labels.assignments import iterate_assignments
+from fedlabel.services.site.labels.copies import EventCopier, MemoryCopy
 from fedlabel.services.site.labels.corrections import Correction, correct_label
 from fedlabel.services.site.labels.events import Assignment, format_assignment_id
 from fedlabel.services.site.labels.tombstones import remove_erased_bodies, write_tombstones
@@ -261,7 +262,7 @@ class ReplicatedSite(Site):
         super().__init__(seed)
 
     def start_servers(self):
-        self.servers, self.replicators = [], []
+        self.servers, self.replicators, self.follower = [], [], None
         for _ in range(2):
             store = FencedStore(self.store)
             replicator = EventReplicator(self.store, self.links)
@@ -304,11 +305,27 @@ class ReplicatedSite(Site):
             for key in self.choose_units(999, "erased"):
                 assert create_frame(key).frame_id.encode() not in content
 
+    async def back_up(self, *_):
+        """The last backup is continuous until the next restore."""
+        target = MemoryCopy()
+        self.backups.append((await list_items(self.store), copy.deepcopy(self.model), target))
+        self.follower = EventCopier(self.store, target)
+
+    async def follow_events(self, *_):
+        if self.follower:
+            await self.follower.copy_records()
+            self.backups[-1][1].update(copy.deepcopy(self.model))
+
+    async def lose_site(self, *_):
+        shutil.rmtree(self.links.directory, ignore_errors=True)
+        self.copied_model = {}
+        await self.restore_backup()
+
     async def restore_backup(self, *_):
         """The store is lost, and the backup is of any age."""
         self.store, self.links.are_workers_down = FailingStore(), False
-        items, model = self.random.choice([([], {}), *self.backups])
-        records = await read_worker_copies(self.links)
+        items, model, packs = self.random.choice([([], {}, MemoryCopy()), *self.backups[-3:]])
+        event_copy.merge_copies(records := await read_worker_copies(self.links), packs.records)
         with self.fail_sometimes():
             await restore_store(self.store, items, pool_sequence=1, copied_records=records)
         await restore_store(self.store, items, pool_sequence=1, copied_records=records)
@@ -356,7 +373,7 @@ async def test_store_equals_the_model_and_backups_restore_in_any_order(seed, mon
 
 
 @pytest.mark.parametrize("seed", range(20))
-async def test_workers_keep_every_event_that_was_saved_while_one_ran(seed, tmp_path, monkeypatch):
+async def test_restore_has_every_event_that_a_worker_or_a_backup_got(seed, tmp_path, monkeypatch):
     monkeypatch.setattr(imports, "LOCK_TIMEOUT_SECONDS", 0)
     monkeypatch.setattr(log, "_MIN_EPOCH_SIZE", 2)
     site = ReplicatedSite(seed, tmp_path)
@@ -365,7 +382,8 @@ async def test_workers_keep_every_event_that_was_saved_while_one_ran(seed, tmp_p
         *(site.claim_and_answer,) * 5,
         *(site.correct_answer, site.replace_answer, site.cancel_picks, site.erase_unit),
         *(site.publish_labels, site.close_epochs, site.back_up),
-        *(site.toggle_workers, site.empty_worker),
+        *(site.toggle_workers, site.empty_worker, site.lose_site),
+        *(site.follow_events,) * 3,
     ]
     for site.time in range(1, STEP_COUNT):
         await site.random.choice(operations)(*site.random.choice(site.servers))

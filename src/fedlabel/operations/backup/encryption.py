@@ -17,6 +17,7 @@ from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 
 from fedlabel.core import codec
 from fedlabel.errors import FormatError, InvalidInputError, NotFoundError
+from fedlabel.operations.deployment.organization import Organization
 from fedlabel.storage.node.config import NodeConfig
 from fedlabel.storage.node.files import PRIVATE_MODE, write_file
 from fedlabel.storage.node.masking_keys import read_masking_keys
@@ -114,7 +115,8 @@ def read_cipher(config: NodeConfig, objects: ObjectStore, key_file: Path | None)
 def prepare_cipher(config: NodeConfig, objects: ObjectStore, has_snapshot: bool) -> Cipher:
     """Create what is missing of the site's and the backup's keys, and follow a key rotation."""
     if not (key_file := get_key_file(config)).exists():
-        write_file(key_file, f"{secrets.token_hex(_KEY_BYTES)}\n".encode(), PRIVATE_MODE)
+        with Organization(key_file.parent).act_as_owner():
+            write_file(key_file, f"{secrets.token_hex(_KEY_BYTES)}\n".encode(), PRIVATE_MODE)
     try:
         secret, slots = _read_secret(config, objects, key_file)
     except NotFoundError:

@@ -21,7 +21,7 @@ from fedlabel.storage.store.interface import ABSENT, Item, Store, iterate_items
 SECURITY_LOG_PREFIX = "security_log/"
 """A restore takes the union of both copies of these keys."""
 RETENTION = timedelta(days=400)
-_EVENT_PREFIX = f"{SECURITY_LOG_PREFIX}events/"
+EVENT_PREFIX = f"{SECURITY_LOG_PREFIX}events/"
 _PENDING_PREFIX = f"{SECURITY_LOG_PREFIX}pending/"
 _IMPORTED_PREFIX = f"{SECURITY_LOG_PREFIX}imported/"
 _HEAD_KEY = f"{SECURITY_LOG_PREFIX}head"
@@ -61,7 +61,7 @@ class Event(msgspec.Struct, frozen=True, kw_only=True):
 
 
 def _format_key(sequence: int) -> str:
-    return f"{_EVENT_PREFIX}{sequence:019d}"
+    return f"{EVENT_PREFIX}{sequence:019d}"
 
 
 def _decode_event(item: Item) -> Event:
@@ -135,7 +135,7 @@ class SecurityLog:
 
     async def list_events(self, after: int, limit: int) -> list[Event]:
         """Return the first `limit` events whose sequence number exceeds `after`."""
-        items = await self._store.list_items(_EVENT_PREFIX, after=_format_key(after), limit=limit)
+        items = await self._store.list_items(EVENT_PREFIX, after=_format_key(after), limit=limit)
         return list(map(_decode_event, items))
 
     async def delete_expired(self, now: datetime) -> None:

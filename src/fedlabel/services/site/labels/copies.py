@@ -36,8 +36,9 @@ from fedlabel.storage.store.interface import (
     split_writes,
 )
 from fedlabel.storage.store.memory import MemoryStore
+from fedlabel.storage.store.security_log import EVENT_PREFIX
 
-COPIED_PREFIXES = REGISTRY_PREFIXES
+COPIED_PREFIXES = *REGISTRY_PREFIXES, EVENT_PREFIX
 _BATCH_PREFIX = "batches/"
 _CLASSES_PREFIX = "classes/"
 _STATE_KEYS = log.HEAD_KEY, log.CLASSES_KEY
@@ -135,7 +136,7 @@ class EventCopier:
             key = f"{_CLASSES_PREFIX}{self.generation:020d}-{classes.revision:020d}"
             await self._target.write_records({key: classes.value})
             self._last_keys[_CLASSES_PREFIX] = key
-        for prefix in DONE_ERASURE_PREFIX, *COPIED_PREFIXES:
+        for prefix in DONE_ERASURE_PREFIX, *REGISTRY_PREFIXES:
             await self._copy_prefix(prefix)
         epochs = {item.key: item for item in items if item.key.startswith(log.CLOSED_PREFIX)}
         missing_keys = await self._find_missing(epochs)
@@ -145,6 +146,7 @@ class EventCopier:
         if epochs:
             self._last_keys[log.CLOSED_PREFIX] = max(epochs)
         await self._copy_batches(item for item in items if item.key.startswith(log.OPEN_PREFIX))
+        await self._copy_security_log()
         self.revisions = {
             key: state[key].revision if key in state else ABSENT for key in _STATE_KEYS
         }
@@ -168,6 +170,15 @@ class EventCopier:
             await self._target.erase_records(await read_erasure_records(self._store, units))
         self._counts[prefix] = count
         self._last_keys.update((prefix, key) for key in values)
+
+    async def _copy_security_log(self) -> None:
+        after = self._last_keys.get(EVENT_PREFIX, "")
+        while items := await self._store.list_items(EVENT_PREFIX, after=after):
+            values = {item.key: item.value for item in items}
+            await self._write_records(
+                {key: values[key] for key in await self._find_missing(values)}
+            )
+            after = self._last_keys[EVENT_PREFIX] = items[-1].key
 
     async def _copy_batches(self, items: Iterable[Item], markers: Records = {}) -> None:  # noqa: B006
         blobs = {
