@@ -9,7 +9,7 @@ import pytest
 from fedlabel.errors import UnavailableError
 from fedlabel.services.worker.event_copy import EventDatabase
 from fedlabel.storage.node.config import Role
-from tests.support.api import queue_frames
+from tests.support.api import finish_queue, queue_frames
 from tests.support.cluster import wait_until
 from tests.support.sites import OperatedSite, find_files
 
@@ -49,7 +49,11 @@ def test_loss_of_the_store_loses_no_label_and_repeats_no_frame(
     states = {item["assignment_id"]: item["state"] for item in site.client.list_assignments()}
     assert states[second["assignment_id"]] == "cancelled"
     assert groups.isdisjoint(site.run_until_labeled(0) | site.run_until_labeled(0))
-    assert all(list_labels(site)[frame_id][2] for frame_id in expected)
+    for other in running_cluster.federation.site_names:  # A version waits for every site's queue.
+        finish_queue(running_cluster, other)
+    assert running_cluster.create_coordinator_client().run_round()["model_version"]
+    labels = list_labels(site)
+    assert [frame_id for frame_id in expected if not labels[frame_id][2]] == []
     assert site.run_command("audit")["violations"] == []
 
 

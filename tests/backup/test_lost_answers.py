@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from fedlabel.core.mechanisms.sums import LabelQuery
+from fedlabel.learning.training import optimizer
 from fedlabel.services.site.labels.corrections import Correction, correct_label
 from fedlabel.storage.pool.interface import Frame
 from tests.support.charges import RecordObserver, run_round
@@ -109,6 +110,27 @@ async def test_copied_labels_get_no_second_budget(has_replica, is_copy_behind):
         assert saved.first_model_version or not has_replica
         await correct_label(site.store, Correction(item.assignment_id, 1 - item.label, "name", 0))
     await observer.run_rounds(3)
+    await observer.check_spend(site)
+
+
+@pytest.mark.parametrize("is_copy_behind", [True, False])
+async def test_copy_keeps_new_labels_trainable_after_older_accounts_have_expired(
+    is_copy_behind, monkeypatch
+):
+    monkeypatch.setattr(optimizer, "MAX_RETAINED_VERSIONS", 2)
+    alliance, observer, site, _ = await start_alliance()
+    backup = await create_backup(site)
+    await observer.run_rounds(1)
+    old_labels, records = (await alliance.finish_queues())["a"], await copy_events(site)
+    version = site.participant.log.state.public.lineage.version
+    while site.participant.log.state.ledger.first_retained_version <= version + 1:
+        await observer.run_rounds(1)
+    new_labels = (await alliance.finish_queues())["a"]
+    records = records if is_copy_behind else await copy_events(site)
+    await restore_backup(site, backup, replica=observer.replicas["a"], copied_records=records)
+    await observer.run_rounds(3)
+    assert old_labels and new_labels
+    assert is_copy_behind or None not in await get_label_versions(site, new_labels)
     await observer.check_spend(site)
 
 

@@ -123,6 +123,7 @@ class StagedRestore:
         self._current_values = {item.key: item.value for item in current_items}
         self._merged_units = np.zeros(0, np.uint64)
         """Those whose last event the staged copy lacked."""
+        self._copied_version = 0
         self._conversion: ClassConversion | None = None
         """It has converted `other` to the class order of `staging`."""
 
@@ -169,11 +170,14 @@ class StagedRestore:
             items = [item for item in items if item.revision < marker.revision]
         old = (await label_log.read_index(MemoryStore(items))).table
         await merge_events(self.staging, self.other, skip_record)
-        is_old = copy.generations < await read_generation(self.staging)
+        generation = await read_generation(self.staging)
+        is_old = copy.generations < generation
         index, old_rows = await label_log.read_index(self.staging), copy.rows[is_old]
         known_ids = index.find_events(np.unique(old_rows["unit"]))["event_id"]
         missed_units = old_rows["unit"][~np.isin(old_rows["event_id"], known_ids)]
         await merge_events(self.staging, copy.store, skip_record)
+        if not self.unreadable.reasons:
+            self._copied_version = copy.versions.get(generation, 0)
         ledger = (await open_site_log(self.staging).refresh()).ledger
         if has_lost_label_steps(ledger, PublicState()):
             # An earlier restore missed these events, and the steps that it lost may have used them.
@@ -241,7 +245,11 @@ class StagedRestore:
         merged_units = set(self._merged_units.tolist())
         record = await create_restore_record(self.staging, state, pool_sequence, merged_units)
         record = replace(
-            record, accounts=accounts, replica=replica, accepts_uploads=accepts_uploads
+            record,
+            accounts=accounts,
+            replica=replica,
+            accepts_uploads=accepts_uploads,
+            copied_version=self._copied_version,
         )
         # The cutoff keeps experts from replacing a label that a lost round may have used.
         await log.append(state, record, writes={REGRESSION_KEY: None, CUTOFF_KEY: b""})

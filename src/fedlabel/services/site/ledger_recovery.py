@@ -146,7 +146,8 @@ async def _recover_labels(
     assert backup.restore is not None
     ledger, start, bounds = newest.ledger, backup.public, newest.label_bounds
     used_units = np.setdiff1d(ledger.labels.units, backup.ledger.labels.units)
-    has_retired_labels = ledger.first_retained_version > start.lineage.version + 1
+    first_lost_version = max(start.lineage.version + 1, backup.restore.copied_version)
+    has_retired_labels = ledger.first_retained_version > first_lost_version
     if has_retired_labels or has_lost_label_steps(ledger, start):
         # A label without an account in `ledger` may have been trained on since the backup.
         bounds, has_all_accounts = get_label_bounds(start), False

@@ -4,6 +4,7 @@ A copy is a set of records, and the union of any copies is one. See journal/even
 
     batches/ID                    the rows of one transaction, written after their pages
     classes/GENERATION-REVISION   one version of the class table
+    versions/GENERATION-VERSION   empty, and written after the publications of earlier versions
     a page's key                  the page, which only an erasure shortens
     a key of `COPIED_PREFIXES`    the store's immutable value
     an epoch's or erasure's key   empty, and written after all that belongs to it
@@ -17,6 +18,7 @@ from msgspec.structs import replace
 
 from fedlabel.core import codec
 from fedlabel.errors import UnavailableError
+from fedlabel.services.protocol.models import ModelRegistry
 from fedlabel.services.site.labels import log
 from fedlabel.services.site.labels.classes import ClassTable
 from fedlabel.services.site.labels.events import NO_ROWS, Rank
@@ -41,6 +43,7 @@ from fedlabel.storage.store.security_log import EVENT_PREFIX
 COPIED_PREFIXES = *REGISTRY_PREFIXES, EVENT_PREFIX
 _BATCH_PREFIX = "batches/"
 _CLASSES_PREFIX = "classes/"
+_VERSION_PREFIX = "versions/"
 _STATE_KEYS = log.HEAD_KEY, log.CLASSES_KEY
 _EMPTY_PAGE = codec.encode([])
 _MAX_WRITE_BYTES = 512 * 1024
@@ -129,6 +132,7 @@ class EventCopier:
             self._last_keys, self._counts, self.revisions = {}, {}, {}
         if not self.revisions:
             self.generation = await read_generation(self._store)
+        version = await ModelRegistry(self._store).get_latest_version() or 0
         items = await log.list_log(self._store, self._last_keys.get(log.CLOSED_PREFIX, ""))
         state = {item.key: item for item in items if item.key in _STATE_KEYS}
         classes = state.get(log.CLASSES_KEY)
@@ -147,6 +151,10 @@ class EventCopier:
             self._last_keys[log.CLOSED_PREFIX] = max(epochs)
         await self._copy_batches(item for item in items if item.key.startswith(log.OPEN_PREFIX))
         await self._copy_security_log()
+        key = f"{_VERSION_PREFIX}{self.generation}-{version}"
+        if key != self._last_keys.get(_VERSION_PREFIX):
+            await self._target.write_records({key: b""})
+            self._last_keys[_VERSION_PREFIX] = key
         self.revisions = {
             key: state[key].revision if key in state else ABSENT for key in _STATE_KEYS
         }
@@ -208,12 +216,15 @@ class LoadedCopy(NamedTuple):
     rows: np.ndarray
     generations: np.ndarray
     """For each of `rows`, that of the store from which it was first copied."""
+    versions: dict[int, int]
+    """By generation, a model version before which the copy has every publication."""
 
 
 async def load_copy(records: Records) -> LoadedCopy:
     """Leave out each event whose body is missing, unless the copy has its unit's tombstone."""
     changes, counts, tables, items = [log.Changes(NO_ROWS, NO_PUBLICATIONS)], [(0, 0)], {}, []
     body_ids: list[int] = []
+    versions: dict[int, int] = {}
     for key, value in sorted(records.items()):
         if key.startswith(_BATCH_PREFIX):
             generation, data = codec.decode(value, tuple[int, bytes])
@@ -222,6 +233,9 @@ async def load_copy(records: Records) -> LoadedCopy:
         elif key.startswith(_CLASSES_PREFIX):
             table = codec.decode(value, ClassTable)
             tables[key.partition("-")[0]] = replace(table, test_file_plan=None)
+        elif key.startswith(_VERSION_PREFIX):
+            generation, version = map(int, key.removeprefix(_VERSION_PREFIX).split("-"))
+            versions[generation] = max(version, versions.get(generation, 0))
         elif key.endswith(PAGE_SUFFIX):
             body_ids += (pair[0] for pair in codec.decode(value, list[tuple[int, bytes]]))
             items.append(Item(key, value, 1))
@@ -240,4 +254,6 @@ async def load_copy(records: Records) -> LoadedCopy:
         items.append(Item(VERSION_KEY, b"", 1))
     await log.create_head(store := MemoryStore(items))
     await log.write_epoch(store, "", log.Changes(rows[is_kept], publications), {})
-    return LoadedCopy(store, [*reversed(tables.values())], rows[is_kept], generations[is_kept])
+    return LoadedCopy(
+        store, [*reversed(tables.values())], rows[is_kept], generations[is_kept], versions
+    )

@@ -68,6 +68,8 @@ class RestoreRecord(msgspec.Struct, frozen=True, tag="restore"):
     replica: LedgerReplica | None = None
     """The newest one on the workers."""
     accepts_uploads: bool = False
+    copied_version: int = 0
+    """The store has the publications of all earlier model versions, from a copy of its events."""
 
 
 class SnapshotRecord(msgspec.Struct, frozen=True, tag="snapshot"):
