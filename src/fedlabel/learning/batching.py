@@ -14,7 +14,7 @@ from fedlabel.core.batches import Batch, Budget
 from fedlabel.core.federation import EPOCH_DATE, SECONDS_PER_DAY, Federation, Member
 from fedlabel.core.mechanisms.draw import Padding, SiteSlots
 from fedlabel.errors import InvalidInputError
-from fedlabel.learning import slot_plans
+from fedlabel.learning import reservations, slot_plans
 from fedlabel.learning.calendars import (
     compute_daily_slot_count,
     compute_slack_seconds,
@@ -45,6 +45,7 @@ class DrawPlan(NamedTuple):
     ordinary_count: int = 0
     pool_share: float = 1.0
     """The part of the pool at `sites`. The picks of all pools are `pick_count` divided by it."""
+    reserved_count: int = 0
 
 
 class _TeamLoad(NamedTuple):
@@ -59,6 +60,7 @@ def validate_daily_budget(federation: Federation) -> None:
             f"daily_label_budget must be at least {site_count}, one label for each site with "
             f"experts, not {federation.daily_label_budget}"
         )
+    reservations.validate_request_quota(federation)
 
 
 def is_anyone_working(federation: Federation, time: int) -> bool:
@@ -112,6 +114,7 @@ def _divide_budget(teams: Teams, budget: Budget, shares: np.ndarray) -> np.ndarr
     bound = budget.compute_claim_bound(dict(zip(names, counts.tolist(), strict=True)))
     if (spare_count := teams.daily_label_budget - bound) < 0:
         return None
+    shares = reservations.add_quota_shares(teams.federation, shares)
     # The sum of the allowances is piecewise linear in the total that the shares divide.
     totals = np.append(np.sort(counts / shares), (counts / shares).max() + spare_count)
     sums = np.maximum(counts, totals[:, None] * shares).sum(axis=1)
@@ -139,7 +142,7 @@ def _plan_manual_draw(teams: Teams, budget: Budget) -> DrawPlan | None:
 
 
 def _plan_filled_draw(teams: Teams, budget: Budget) -> DrawPlan | None:
-    plan = slot_plans.plan_filled_batch(federation := teams.federation)
+    plan = slot_plans.plan_filled_draw(federation := teams.federation, budget.draw_count)
     if (allowances := _divide_budget(teams, budget, plan.allowance_shares)) is None:
         return None
     sites = [budget.get_site(site.name) for site in federation.staffed_members]
@@ -159,6 +162,7 @@ def _plan_filled_draw(teams: Teams, budget: Budget) -> DrawPlan | None:
     return draw._replace(
         sites=dict(itertools.compress(draw.sites.items(), has_room | (counts == 0))),
         ordinary_count=slot_plans.count_ordinary_units(federation, plan),
+        reserved_count=plan.reserved_count,
     )
 
 
@@ -179,12 +183,15 @@ def _plan_blank_draw(
     share = min(1, (draw_allowances / planned)[is_pacing].min())
     remaining_count = total * share - budget.frame_estimate
     count = min(remaining_count, max(MIN_PICK_COUNT, remaining_count / round_count))
+    draw_count = min(len(list_common_rounds(federation, budget.day)), total / MIN_PICK_COUNT)
+    reserved_count = reservations.count_reserved_slots(federation, budget.draw_count, draw_count)
     while count >= _MIN_LAST_PICK_COUNT:
         limit = day_plan.class_limit * count / total
-        slot_counts = slot_plans.count_round_slots(federation, count, limit)
+        slot_counts = slot_plans.count_round_slots(federation, count, limit) + reserved_count
         if np.all((slot_counts <= day_plan.slot_counts)[is_pacing]):
             plan = SlotPlan(count, limit, slot_counts, day_plan.allowance_shares)
-            return _create_plan(federation, "blanks", plan, allowances, draw_allowances)
+            draw = _create_plan(federation, "blanks", plan, allowances, draw_allowances)
+            return draw._replace(reserved_count=reserved_count)
         count *= 0.97
     return None
 
