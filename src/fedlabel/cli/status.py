@@ -9,6 +9,9 @@ from fedlabel.cli.estimates import format_interval
 from fedlabel.cli.output import format_table, print_progress, print_result
 from fedlabel.cli.rounds import describe_schedule, format_rounds
 from fedlabel.client import Client, JsonObject
+from fedlabel.services.web.stalls import format_site_names
+
+_MAX_UNFILTERED_SITE_COUNT = 20
 
 
 def _format_state(is_up: bool) -> str:
@@ -101,7 +104,30 @@ def _format_round_ranges(ranges: list[list[int]]) -> str:
     )
 
 
-def _format_alliance(status: JsonObject) -> list[str]:
+def _format_members(status: JsonObject, filter_text: str | None) -> str:
+    """Without `filter_text`, a large alliance's table has only the sites that need attention."""
+    states, words = list(status["site_counts"]), (filter_text or "").lower().split()
+    is_short = filter_text is None and len(status["sites"]) > _MAX_UNFILTERED_SITE_COUNT
+    rows = [
+        (
+            site["name"],
+            _format_state(site["is_connected"]),
+            site["state"],
+            site["waiting_reason"] or site["absence_reason"],
+            "required" if site["max_wait_hours"] is None else "optional",
+            _format_versions(site["versions"]),
+        )
+        for site in sorted(status["sites"], key=lambda site: states.index(site["state"]))
+        if not (is_short and site["state"] == "ok")
+    ]
+    rows = [row for row in rows if all(word in format_table([row]).lower() for word in words)]
+    counts = ", ".join(f"{count} {state}" for state, count in status["site_counts"].items())
+    lines = [f"Sites: {counts}." + is_short * " `--filter ok` lists those that are ok."]
+    heading = "SITE", "LINK", "STATE", "REASON", "ROLE", "SOFTWARE"
+    return "\n".join(lines + [format_table([heading, *rows])] * bool(rows))
+
+
+def _format_alliance(status: JsonObject, filter_text: str | None) -> list[str]:
     budget = status["budget"]
     summary = [
         ("Next round", describe_schedule(status["schedule"])),
@@ -110,34 +136,26 @@ def _format_alliance(status: JsonObject) -> list[str]:
         ("Software", _format_versions(status["versions"])),
         *(("Last round", item["note"]) for item in status["rounds"][:1] if item["note"]),
     ]
-    sites = [
-        (
-            site["name"],
-            _format_state(site["is_connected"]),
-            site["waiting_reason"],
-            _format_versions(site["versions"]),
-        )
-        for site in status["sites"]
-    ]
     models = [
         (
             _format_model_version(model["version"]),
             _format_round_ranges(model["round_ranges"]),
-            ", ".join(model["sites"]),
+            format_site_names(model["sites"]),
         )
         for model in status["models"]
     ]
     return [
         format_table(summary),
         format_rounds(status["rounds"]),
-        format_table([("SITE", "LINK", "AWAITED REPLY", "SOFTWARE"), *sites]),
+        _format_members(status, filter_text),
         format_table([("VERSION", "ROUNDS", "SITES"), *models]),
     ]
 
 
 @click.command("status")
 @client_options(is_coordinator=True)
-def show_status(client: Client) -> None:
+@click.option("--filter", "filter_text", help="List the alliance's sites that match these words.")
+def show_status(client: Client, filter_text: str | None) -> None:
     """Show the state of a site or of the alliance.
 
     For a local cluster, the default is the alliance, and --site selects a site.
@@ -147,7 +165,7 @@ def show_status(client: Client) -> None:
         print_progress("\n".join(f"Warning: {warning}" for warning in report["warnings"]))
     status = client.get_status()
     sections = ["\n".join(filter(None, status["outlook"].values()))]
-    sections += _format_site(status) if "site" in status else _format_alliance(status)
+    sections += _format_site(status) if "site" in status else _format_alliance(status, filter_text)
     nodes = [
         (
             node["name"],

@@ -45,6 +45,9 @@ def _wait_for_delivery(coordinator: Client, round_index: int) -> float:
                 raise FedlabelError(f"round {round_index} was aborted: {summary['note']}")
             if summary["is_delivered"]:
                 return time.time()
+            if summary["state"] == "committed":
+                coordinator.get_round(round_index + 1)  # A round that was due takes over delivery.
+                return time.time()
         time.sleep(_START_POLL_SECONDS)
 
 

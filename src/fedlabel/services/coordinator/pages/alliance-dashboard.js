@@ -3,14 +3,13 @@
 import { createFigure, createPanel, createTable } from "./components.js";
 import {
   FIRST_VERSION_NOTE,
-  createLinkBadge,
   describeSchedule,
-  formatVersions,
   runDashboard,
   startDashboardSession,
 } from "./dashboard.js";
 import { createBadge, createNote, formatCount, formatTime } from "./dom.js";
 import { renderOutlook } from "./outlook.js";
+import { createSitesRenderer } from "./sites-panel.js";
 
 const STATE_TONES = { running: "warning", committed: "good", aborted: "bad" };
 
@@ -55,23 +54,7 @@ function renderRounds(rounds) {
   );
 }
 
-function renderSites({ sites, versions: coordinatorVersions }) {
-  const rows = sites.map(
-    ({ name, versions, waiting_reason: reason, is_connected: isConnected }) => [
-      name,
-      versions && formatVersions(versions),
-      reason && createBadge("warning", reason.replaceAll("_", " ")),
-      createLinkBadge(isConnected),
-    ],
-  );
-  return createPanel(
-    "Sites",
-    createTable(rows, ["Site", "Software", "Awaited reply", "Link"]),
-    createNote(`The coordinator runs ${formatVersions(coordinatorVersions)}.`),
-    createNote("Only sums over all sites are opened, so there are no figures for a single site."),
-  );
-}
-
+const renderSites = createSitesRenderer();
 await startDashboardSession();
 await runDashboard((status) => [
   renderOutlook(status.outlook, status.batch),

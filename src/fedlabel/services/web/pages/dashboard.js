@@ -8,6 +8,7 @@ import { startSession } from "./session.js";
 
 const REFRESH_INTERVAL_MS = 5000;
 const STATUS_TIMEOUT_MS = 4000;
+const MAX_ROSTER_NAME_COUNT = 10;
 
 export const startDashboardSession = (confirmSignOut) =>
   startSession(["operator", "observer"], "Operator or observer token", confirmSignOut);
@@ -48,11 +49,16 @@ function renderModels(models) {
   const rosters = models.map(({ sites, members }) =>
     sites.map((name) => (members.includes(name) ? name : `${name} (left)`)).join(", "),
   );
+  const renderRoster = ({ sites, members }, title) => {
+    const leftCount = sites.filter((name) => !members.includes(name)).length;
+    const text = `${sites.length} sites${leftCount ? `, of which ${leftCount} left` : ""}`;
+    return sites.length > MAX_ROSTER_NAME_COUNT ? createElement("span", { title }, text) : title;
+  };
   const rows = models.map((model, index) => [
     formatModelVersion(model.version),
     formatTime(model.published_at),
     model.round_ranges.map(formatRange).join(", "),
-    rosters[index] === rosters[index - 1] ? "the same" : rosters[index],
+    rosters[index] === rosters[index - 1] ? "the same" : renderRoster(model, rosters[index]),
   ]);
   return createTable(rows, ["Version", "Published", "Rounds", "Sites"]);
 }
