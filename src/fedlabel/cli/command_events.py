@@ -7,13 +7,13 @@ import socket
 from collections.abc import Iterator, Mapping
 from datetime import UTC, datetime
 from pathlib import Path
+from typing import Any
 
 import click
 from msgspec.structs import replace
 
-from fedlabel.operations.cluster.spec import get_description_file
+from fedlabel.cli.site_servers import find_organization_directory
 from fedlabel.operations.deployment.organization import Organization
-from fedlabel.operations.deployment.topology import COORDINATOR_PREFIX
 from fedlabel.storage.store.command_events import FILE_NAME, append_command_event
 from fedlabel.storage.store.event_details import select_details, truncate_text
 from fedlabel.storage.store.security_log import Event
@@ -25,19 +25,18 @@ def _get_user_name() -> str:
     return str(os.getuid())
 
 
-def _write_event(directory: Path, site: object, event: Event) -> None:
+def _write_event(directory: Path, site: str | None, event: Event) -> None:
     """A `directory` without an organization has no log. The command reports that, or creates it."""
-    if get_description_file(directory).exists():
-        directory /= str(site or COORDINATOR_PREFIX)
+    directory = find_organization_directory(directory, site)
     if any(directory.glob("nodes/*/node.toml")):
         with Organization(directory).lock_directory():
             append_command_event(directory / FILE_NAME, event)
 
 
 @contextlib.contextmanager
-def record_command(arguments: Mapping[str, object]) -> Iterator[None]:
+def record_command(arguments: Mapping[str, Any]) -> Iterator[None]:
     """Store an event before the block, and its outcome with the printed result after it."""
-    context, directory = click.get_current_context(), Path(str(arguments["directory"]))
+    context, directory = click.get_current_context(), arguments["directory"]
     details = select_details(arguments)
     if sudo_user := os.environ.get("SUDO_USER"):
         details["sudo_user"] = truncate_text(sudo_user)

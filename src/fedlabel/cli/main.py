@@ -48,6 +48,7 @@ COMMANDS = {
     "serve": ("serve:serve", "Run an organization's nodes on this host."),
     "simulate": ("simulate:simulate", "Run a scenario on a simulated clock."),
     "site": ("organization:site", "Set up a site."),
+    "sso": ("sso:sso", "Turn single sign-on for the pages on or off."),
     "status": ("status:show_status", "Show the state of a site or of the alliance."),
     "worker": ("worker:worker", "Add or remove a worker of a site."),
 }

@@ -46,3 +46,10 @@ def find_coordinators(directory: Path) -> list[NodeConfig]:
     if coordinators := [config for config in configs if config.role == Role.COORDINATOR]:
         return coordinators
     raise InvalidInputError(f"{directory} holds no coordinator")
+
+
+def find_organization_directory(directory: Path, site: str | None) -> Path:
+    """In a local cluster, select `site`, or else the coordinator."""
+    if get_description_file(directory).exists():
+        return directory / (site or COORDINATOR_PREFIX)
+    return directory

@@ -12,6 +12,7 @@ from fedlabel.services.web.problems import UnauthorizedError
 from fedlabel.storage.node.accounts import ACCOUNTS_KEY, UNREAD_COPIES_PREFIX, AccountTable
 from fedlabel.storage.node.clock import Clock
 from fedlabel.storage.node.config import InitialToken, TokenRole, generate_token, hash_token
+from fedlabel.storage.node.sso_settings import SsoSettings
 from fedlabel.storage.store.interface import ABSENT, Store
 
 MAX_ACCOUNT_COUNT = 2000
@@ -21,6 +22,11 @@ FAILED_SIGN_INS_PER_SECOND = 100
 CACHE_SECONDS = 1.0
 _SYNCHRONIZATION_SECONDS = 5.0
 _MAX_REVOKED_COUNT = 5000
+SESSION_PREFIX = "sso:"
+"""Starts the name of each session of single sign-on. One name can have several sessions."""
+_MAX_SESSIONS_PER_NAME = 20
+_MAX_ENDED_SESSION_COUNT = 100
+"""Every upload reads the table, so it must stay small."""
 
 Account = InitialToken
 TableExchange = Callable[[AccountTable], Awaitable[AccountTable]]
@@ -41,7 +47,9 @@ class AccountRegistry:
         key_id: str = "",
         node_name: str = "",
         clock: Clock = time.time,
+        get_sso_settings: Callable[[], SsoSettings | None] = lambda: None,
     ) -> None:
+        self._get_sso_settings = get_sso_settings
         self._clock = clock
         self._node_name = node_name
         self._unread_copies_key = UNREAD_COPIES_PREFIX + key_id
@@ -72,6 +80,8 @@ class AccountRegistry:
             # Under steady traffic the cache never expires, so no request waits for the store.
             self._refresh.start_read()
         account = self._get_cached_account(token_hash)
+        if self._has_session_ended(account):
+            raise UnauthorizedError(f"the session of {account.name!r} has ended; sign in again")
         if self._has_expired(account):
             raise UnauthorizedError(
                 f"the token of {account.name!r} expired at {convert_time(account.expires_at)}; "
@@ -88,6 +98,13 @@ class AccountRegistry:
 
     def _has_expired(self, account: Account) -> bool:
         return account.expires_at is not None and account.expires_at <= self._clock()
+
+    def _has_session_ended(self, account: Account) -> bool:
+        if account.subject is None:
+            return False
+        settings = self._get_sso_settings()
+        is_current = settings is not None and settings.settings_id == account.sso_settings_id
+        return not is_current or self._has_expired(account)
 
     async def confirm_account(self, account: Account, allows_cache: bool = False) -> int:
         """Return a revision of `ACCOUNTS_KEY` at which `account` is valid. A write compares it."""
@@ -153,6 +170,39 @@ class AccountRegistry:
         if not is_listed:
             raise NotFoundError(f"account {name!r} does not exist")
 
+    async def list_users(self) -> list[Account]:
+        """Like `list_accounts`, with only the last valid session of each name and role."""
+        accounts = [
+            item for item in await self.list_accounts() if not self._has_session_ended(item)
+        ]
+        sessions = {(item.name, item.role): item for item in accounts if item.subject is not None}
+        return [item for item in accounts if item.subject is None] + list(sessions.values())
+
+    async def add_session(self, session: Account) -> None:
+        """Every replica accepts it at once, because an unknown token forces a read."""
+
+        def add(accounts: list[Account]) -> list[Account]:
+            ended = set(filter(self._has_session_ended, accounts))
+            valid = [item for item in accounts if item not in ended and item != session]
+            own = [item for item in valid if item.name == session.name]
+            if any(item.subject != session.subject for item in own):
+                raise ConflictError(
+                    f"another user is signed in as {session.name}; an operator must choose a "
+                    "unique --name-claim"
+                )
+            if len(valid) >= MAX_ACCOUNT_COUNT:
+                raise ConflictError(f"the limit of {MAX_ACCOUNT_COUNT} accounts has been reached")
+            dropped = {session, *own[: 1 - _MAX_SESSIONS_PER_NAME]}
+            if len(ended) >= _MAX_ENDED_SESSION_COUNT:
+                dropped |= ended
+            return [*(item for item in accounts if item not in dropped), session]
+
+        await self._update_accounts(add, _MAX_ENDED_SESSION_COUNT)
+
+    async def remove_session(self, session: Account) -> None:
+        await self._update_accounts(lambda accounts: [item for item in accounts if item != session])
+        await self.propagate_changes(has_revoked=True)
+
     async def propagate_changes(self, has_revoked: bool = False) -> None:
         """Send the stored table to the copies. With `has_revoked`, wait until all caches expire."""
         await self._read_table()
@@ -197,7 +247,9 @@ class AccountRegistry:
             copy = await exchange_table(self._known_table)
             self._known_table = self._known_table.merge_table(copy)
 
-    async def _update_accounts(self, update: Callable[[list[Account]], list[Account]]) -> bool:
+    async def _update_accounts(
+        self, update: Callable[[list[Account]], list[Account]], max_revoked_count: int | None = None
+    ) -> bool:
         """Store the result of `update`, and return whether it has revoked a token."""
         has_revoked = False
         while True:
@@ -212,7 +264,9 @@ class AccountRegistry:
                     "add another one first"
                 )
             has_revoked |= not set(previous) <= set(accounts)
-            table = _record_changes(table, previous, accounts)
+            table = _record_changes(
+                table, previous, accounts, max_revoked_count or _MAX_REVOKED_COUNT
+            )
             writes = {ACCOUNTS_KEY: codec.encode(table)}
             if await self._store.commit({ACCOUNTS_KEY: revision}, writes):
                 break
@@ -243,10 +297,10 @@ class AccountRegistry:
 
 
 def _record_changes(
-    table: AccountTable, previous: list[Account], accounts: list[Account]
+    table: AccountTable, previous: list[Account], accounts: list[Account], max_revoked_count: int
 ) -> AccountTable:
     """Return `table` with `accounts` active. A new generation bounds the number of revocations."""
-    if len(table.revoked_hashes) >= _MAX_REVOKED_COUNT:
+    if len(table.revoked_hashes) >= max_revoked_count:
         return AccountTable(tuple(accounts), generation=table.generation + 1, key_id=table.key_id)
     revoked_hashes = frozenset(item.token_hash for item in set(previous) - set(accounts))
     added = tuple(set(accounts) - set(previous))

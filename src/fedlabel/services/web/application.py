@@ -21,6 +21,7 @@ from fedlabel.services.web.metrics import REQUEST_SECONDS
 from fedlabel.services.web.openapi import create_openapi_document
 from fedlabel.services.web.pauses import PauseDetector
 from fedlabel.services.web.problems import JSON_TYPE, REQUEST_ID_HEADER, REVISION_HEADER
+from fedlabel.services.web.sso_api import SsoApi
 from fedlabel.storage.node.config import Address, NodeConfig
 from fedlabel.storage.node.http_server import serve_https
 
@@ -128,7 +129,8 @@ def create_application(
     application = web.Application(
         middlewares=[_create_middleware(origins)], handler_args={"auto_decompress": False}
     )
-    endpoints = collect_endpoints(*apis, common_api, EventApi(common_api.events))
+    sso_api = SsoApi(config, common_api.accounts, common_api.events)
+    endpoints = collect_endpoints(*apis, common_api, EventApi(common_api.events), sso_api)
     spool, history = UploadSpool(config.data_directory / "uploads"), RevisionHistory()
     pauses = PauseDetector()
     application.cleanup_ctx.append(pauses.run_timer)

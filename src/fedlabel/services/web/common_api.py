@@ -8,7 +8,7 @@ from typing import Annotated
 import msgspec
 
 from fedlabel.core.federation import ExtractorSettings, Federation
-from fedlabel.services.web.accounts import Account, AccountRegistry, TableExchange
+from fedlabel.services.web.accounts import SESSION_PREFIX, Account, AccountRegistry, TableExchange
 from fedlabel.services.web.concurrency import CoalescedRead
 from fedlabel.services.web.documents import convert_time
 from fedlabel.services.web.endpoints import ANY_ACCOUNT, CAMERA, OPERATOR, PUBLIC, Page, endpoint
@@ -18,11 +18,15 @@ from fedlabel.services.web.node_health import NodeHealth, list_node_warnings, pr
 from fedlabel.storage.node.accounts import AccountFile
 from fedlabel.storage.node.clock import create_clock
 from fedlabel.storage.node.config import NodeConfig, TokenRole
+from fedlabel.storage.node.sso_settings import SsoSettingsFile
 from fedlabel.storage.store.interface import Store
 
 # The lookahead rejects a trailing newline, which Python's `$` accepts.
 AccountName = Annotated[
     str, msgspec.Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.@+-]*$(?!\n)", max_length=64)
+]
+SessionOrAccountName = Annotated[
+    str, msgspec.Meta(pattern=rf"^({SESSION_PREFIX})?[\w.@+-]+$(?!\n)", max_length=64)
 ]
 
 
@@ -85,6 +89,7 @@ class CommonApi:
             config.key_id,
             config.name,
             create_clock(config.clock_file),
+            SsoSettingsFile(config).get_settings,
         )
         self._config = config
         self._get_federation = get_federation
@@ -139,8 +144,8 @@ class CommonApi:
 
     @endpoint("GET", "/v1/accounts", OPERATOR)
     async def list_accounts(self) -> Page[AccountItem]:
-        """List the accounts whose tokens are not revoked."""
-        accounts = await self.accounts.list_accounts()
+        """List the accounts whose tokens are not revoked, and the users who are signed in."""
+        accounts = await self.accounts.list_users()
         items = [
             AccountItem(item.name, item.role, convert_time(item.expires_at)) for item in accounts
         ]
@@ -160,8 +165,8 @@ class CommonApi:
         return IssuedToken(body.name, body.role, body.expires_at, token=token)
 
     @endpoint("DELETE", "/v1/accounts/{name}", OPERATOR)
-    async def remove_account(self, name: AccountName) -> None:
-        """Revoke an account's token at every replica. Its labels are kept."""
+    async def remove_account(self, name: SessionOrAccountName) -> None:
+        """Revoke an account's token, or all sessions of a user, at every replica. Labels stay."""
         if get_request_fence().is_repeat:
             await self.accounts.propagate_changes(has_revoked=True)
         else:

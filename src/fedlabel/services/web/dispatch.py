@@ -124,6 +124,8 @@ async def _parse_arguments(
     arguments = _parse_url_parameters(request, endpoint)
     if endpoint.has_account:
         arguments["account"] = account
+    if endpoint.has_caller:
+        arguments["caller"] = _identify_caller(request, account)
     if endpoint.body is not None:
         data = await read_body(request, MAX_JSON_BYTES)
         if data or endpoint.body.is_required:
@@ -223,11 +225,11 @@ def create_handler(
         arrival_time = _read_arrival_time(request, pause_start)
         account = await _authenticate_request(request, accounts, events) if route.roles else None
         caller = _identify_caller(request, account)
+        if account is None:
+            arguments = await _parse_arguments(request, endpoint, account)
+            return _create_response(await call_endpoint(request, account, arguments))
+        events.record_sign_in(caller, account)
         try:
-            if account is None:
-                arguments = await _parse_arguments(request, endpoint, account)
-                return _create_response(await call_endpoint(request, account, arguments))
-            events.record_sign_in(caller, account)
             _check_role(route, account)
             return await serve_account(request, account, caller, arrival_time)
         except ForbiddenError as error:

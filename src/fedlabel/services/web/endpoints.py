@@ -1,10 +1,11 @@
 """Endpoint declarations. Routing, validation, access control and OpenAPI all derive from them.
 
-An endpoint is an async method with type annotations. Its parameters are bound by name: `account`
-is the caller, `body` the JSON body, `upload: Annotated[SpooledBody, max_bytes]` a file body,
-`content: Annotated[bytes, max_bytes]` one that is never written to disk, and any other one a path
-or query parameter. A `Download` result is sent as is, `None` as 204, and any other result as JSON.
-A method that returns a whole list as one `Page` is paged by offset.
+An endpoint is an async method with type annotations. Its parameters are bound by name: `account` is
+the caller's, `caller` its origin for the security log, `body` the JSON body, `upload:
+Annotated[SpooledBody, max_bytes]` a file body, `content: Annotated[bytes, max_bytes]` one that is
+never written to disk, and any other one a path or query parameter. A `Download` result is sent as
+is, `None` as 204, and any other result as JSON. A method that returns a whole list as one `Page` is
+paged by offset.
 
 Every call enters the security log under the method's name, except for `unrecorded_roles`.
 """
@@ -97,6 +98,7 @@ class Endpoint:
         }
         self.body = self.url_parameters.pop("body", None)
         self.has_account = self.url_parameters.pop("account", None) is not None
+        self.has_caller = self.url_parameters.pop("caller", None) is not None
         upload = self.url_parameters.pop("upload", None)
         self.max_upload_bytes = typing.get_args(upload.value_type)[1] if upload else None
         content = self.url_parameters.pop("content", None)

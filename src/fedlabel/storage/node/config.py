@@ -81,6 +81,9 @@ class InitialToken(_Config, frozen=True, omit_defaults=True):
     token_hash: str
     expires_at: float | None = None
     """In Unix time."""
+    subject: str | None = None
+    """For a session of single sign-on: the user's id at the identity provider."""
+    sso_settings_id: str | None = None
 
 
 class NodeConfig(_Config, frozen=True):

@@ -13,6 +13,7 @@ _RECORDED_NAMES = {
     "expires_at",
     "fingerprint",
     "first_round_index",
+    "issuer",
     "name",
     "role",
     "round_index",

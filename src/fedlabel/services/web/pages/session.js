@@ -3,7 +3,9 @@
 import { ApiError, callApi, storage } from "./api.js";
 import { createBadge, createElement, createNote } from "./dom.js";
 import { watchRequest } from "./outage.js";
+import { createSingleSignOnControls, isSingleSignOn, requireProviderLogin } from "./single-sign-on.js";
 
+const SIGN_OUT_TIMEOUT_MS = 4000;
 const TOKEN_PATTERN = /^[\w.~+/=-]+$/;
 
 const ticker = new Worker("ticker.js");
@@ -12,7 +14,7 @@ const ticker = new Worker("ticker.js");
 export const waitForTick = () =>
   new Promise((resolve) => ticker.addEventListener("message", resolve, { once: true }));
 
-function createSignInForm(tokenName) {
+function createSignInForm(roles, tokenName) {
   const input = createElement("input", {
     id: "token",
     type: "password",
@@ -30,6 +32,11 @@ function createSignInForm(tokenName) {
     message,
     createNote("The token is kept until you close this tab."),
   );
+  const showError = (error) => (message.textContent = `Sign-in failed: ${error.message}.`);
+  createSingleSignOnControls(roles, showError).then((controls) => {
+    form.querySelector("h1").after(...controls);
+    if (controls.length) input.nextSibling.className = "";
+  }, showError);
   return { form, input, message };
 }
 
@@ -49,7 +56,7 @@ function clearForeignData(session) {
 }
 
 async function signIn(roles, tokenName) {
-  const { form, input, message } = createSignInForm(tokenName);
+  const { form, input, message } = createSignInForm(roles, tokenName);
   form.addEventListener("submit", (event) => event.preventDefault());
   message.textContent = storage.get("signOutReason");
   const showOutage = ({ warnings }) => (message.textContent = warnings.join(" "));
@@ -75,6 +82,7 @@ async function signIn(roles, tokenName) {
 }
 
 function describeRejection({ message }) {
+  if (isSingleSignOn(storage.get("session"))) return "Your session has ended.";
   const cause = / expired at /.test(message) ? "has expired" : "was revoked";
   return `Your token ${cause}. Ask your operator for a new one.`;
 }
@@ -99,12 +107,25 @@ function endSession(reason = null, getUnsavedData = () => null) {
   location.reload();
 }
 
-async function signOut(confirmSignOut) {
+/** The tab erases the token anyway, so an outage does not prevent signing out. */
+async function revokeSession() {
+  const hasProvider = isSingleSignOn(storage.get("session"));
+  if (hasProvider) requireProviderLogin();
+  const signal = AbortSignal.timeout(hasProvider ? SIGN_OUT_TIMEOUT_MS : SIGN_OUT_TIMEOUT_MS / 4);
+  const request = callApi("POST", "/v1/sign-out", { signal, timeoutMs: SIGN_OUT_TIMEOUT_MS / 2 });
+  await request.catch(() => {});
+}
+
+async function signOut(confirmSignOut, handleRejection) {
   storage.set("isSigningOut", true);
   document.querySelector("main").hidden = true;
   const text = "Signing out as soon as your last answer is saved. Leave this tab open.";
   document.body.append(createElement("p", { className: "card sign-in", role: "status" }, text));
-  if (await confirmSignOut()) return endSession();
+  if (await confirmSignOut()) {
+    removeEventListener("unauthorized", handleRejection);
+    await revokeSession();
+    return endSession();
+  }
   storage.set("isSigningOut", false);
   storage.set("isStopped", true);
   window.onbeforeunload = null;
@@ -141,7 +162,7 @@ export async function startSession(roles, tokenName, confirmSignOut = () => true
     if (event.reason.status === 401) event.preventDefault();
   });
   const button = createElement("button", {}, "Sign out");
-  button.addEventListener("click", () => signOut(confirmSignOut), { once: true });
+  button.addEventListener("click", () => signOut(confirmSignOut, handleRejection), { once: true });
   header.append(createNote(`${session.name} · ${session.site ?? "alliance"}`), button);
   document.querySelector("main").hidden = false;
   if (storage.get("isSigningOut")) queueMicrotask(() => button.click());
