@@ -33,7 +33,7 @@ point the site at another provider for good, even across `keys rotate`. They are
 ## Library
 
 Authlib builds the requests and validates the claims, and joserfc verifies the signature. Authlib's full clients need requests or httpx,
-so the four HTTP calls use aiohttp, which already has the proxy settings. joserfc's default payload limit refuses a token with very many groups.
+so the four HTTP calls use aiohttp, which already has the proxy settings.
 
 ## Signing out
 

@@ -35,8 +35,6 @@ _SIGNATURE_ALGORITHMS = [
     *("EdDSA", "Ed25519"),
 ]
 """Neither `none`, nor an HMAC, whose key could be confused with a public one."""
-_MAX_ID_TOKEN_BYTES = 256 * 1024
-"""With many groups, a token exceeds the library's default."""
 
 T = TypeVar("T")
 HttpsUrl = Annotated[str, msgspec.Meta(pattern=r"^https://[^\s/?#]+[^\s#]*$(?!\n)")]
@@ -197,7 +195,6 @@ class IdentityProvider:
         """Follow 3.1.3.7. The keys are read each time, so that a rotation needs no handling."""
         key_set: Any = await self._fetch_json(metadata.jwks_uri, dict[str, Any])
         registry = JWSRegistry(algorithms=_SIGNATURE_ALGORITHMS, strict_check_header=False)
-        registry.max_payload_length = _MAX_ID_TOKEN_BYTES
         expected = {
             "client_id": self.settings.client_id,
             "nonce": nonce,
