@@ -127,7 +127,14 @@ def test_repeats_become_one_event_with_their_totals():
 
 def test_details_omit_secrets_frames_and_unknown_fields():
     fields = {"token": "t", "group_id": "g", "frame_id": "f", "label": "l", "draw_score": 0.5}
-    recorded = {"name": "a", "replace": True, "frame_count": 3, "threshold": 0.5}
+    fields |= {"assignment_id": "pack-17"}
+    recorded = {
+        "erasure_id": "0123456789abcdef",
+        "name": "a",
+        "replace": True,
+        "frame_count": 3,
+        "threshold": 0.5,
+    }
     assert select_details(fields, None, recorded | {"confirm": False}) == recorded
 
 

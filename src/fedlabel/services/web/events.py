@@ -6,6 +6,7 @@ are stored in the background, so that their requests never wait for the store.
 
 import asyncio
 import contextlib
+import logging
 import math
 import time
 from collections import defaultdict
@@ -39,6 +40,8 @@ _MAX_SIGN_IN_COUNT = 10_000
 _FLUSH_SECONDS = 2.0
 _EXPIRY_SECONDS = 3600.0
 _SHUTDOWN_SECONDS = 0.2
+
+logger = logging.getLogger(__name__)
 
 
 class Caller(NamedTuple):
@@ -154,11 +157,20 @@ class EventRecorder:
         await self._log.sequence_events()
 
     async def _import_commands(self) -> None:
-        with contextlib.suppress(FileNotFoundError):
-            if (version := get_file_version(self._command_file)) != self._imported_version:
-                events = await asyncio.to_thread(read_command_events, self._command_file)
-                await self._log.import_events(events, datetime.now(UTC))
-                self._imported_version = version
+        """An unreadable file must not stop the other events."""
+        try:
+            if (version := get_file_version(self._command_file)) == self._imported_version:
+                return
+            events = await asyncio.to_thread(read_command_events, self._command_file)
+        except FileNotFoundError:
+            return
+        except OSError as error:
+            if self._imported_version != str(error):
+                logger.error("commands are missing from the security log: %s", error)
+            self._imported_version = str(error)
+            return
+        await self._log.import_events(events, datetime.now(UTC))
+        self._imported_version = version
 
     async def list_events(self, after: int, limit: int) -> list[Event]:
         """The log includes every change that was acknowledged before this call."""

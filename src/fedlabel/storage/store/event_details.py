@@ -1,5 +1,6 @@
 """Selects what a security event may say about its action."""
 
+import re
 from collections.abc import Mapping
 from datetime import datetime
 
@@ -8,8 +9,6 @@ import msgspec
 from fedlabel.storage.store.security_log import Details
 
 _RECORDED_NAMES = {
-    "assignment_id",
-    "erasure_id",
     "expires_at",
     "fingerprint",
     "first_round_index",
@@ -21,8 +20,18 @@ _RECORDED_NAMES = {
     "threshold",
     "version",
 }
-"""None holds a frame's id, features or label. The two ids are hashes that an erasure keeps."""
+"""None holds a frame's id, features or label."""
+_HASH_NAMES = {"assignment_id", "erasure_id"}
+"""An erasure keeps these hashes. Another text in their place may be a frame's id."""
+_HASH_PATTERN = re.compile("[0-9a-f]{16}")
 _MAX_TEXT_LENGTH = 255
+
+
+def _is_recorded(name: str, value: str | float) -> bool:
+    if name in _HASH_NAMES:
+        return bool(_HASH_PATTERN.fullmatch(str(value)))
+    is_count = name.endswith("_count") and isinstance(value, int)
+    return value is True or is_count or name in _RECORDED_NAMES
 
 
 def select_details(*sources: object) -> Details:
@@ -34,15 +43,10 @@ def select_details(*sources: object) -> Details:
     for source in sources:
         fields = msgspec.structs.asdict(source) if isinstance(source, msgspec.Struct) else source
         for name, value in fields.items() if isinstance(fields, Mapping) else ():
-            if (
-                value is True
-                or (name.endswith("_count") and isinstance(value, int))
-                or (name in _RECORDED_NAMES and isinstance(value, int | float))
-            ):
-                details[name] = value
-            elif name in _RECORDED_NAMES and isinstance(value, str | datetime):
-                text = value.isoformat() if isinstance(value, datetime) else value
-                details[name] = truncate_text(text)
+            if isinstance(value, datetime):
+                value = value.isoformat()
+            if isinstance(value, str | int | float) and _is_recorded(name, value):
+                details[name] = truncate_text(value) if isinstance(value, str) else value
     return details
 
 
