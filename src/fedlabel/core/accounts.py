@@ -84,8 +84,12 @@ class LabelAccounts(_Accounts, frozen=True):
     """The immutable event that holds the label and its frame. The default is 0, for unknown."""
     weights: np.ndarray = np.zeros(0, np.int16)
     """Out of `FULL_WEIGHT`, which is the default."""
+    is_drawn: np.ndarray = np.zeros(0, np.bool_)
+    """False for an import, and by default."""
 
     def __post_init__(self) -> None:
+        if not len(self.is_drawn):
+            force_setattr(self, "is_drawn", np.zeros(len(self.units), np.bool_))
         if not len(self.event_ids):
             force_setattr(self, "event_ids", np.zeros(len(self.units), np.int64))
         if not len(self.weights):

@@ -134,7 +134,8 @@ class Ledger(msgspec.Struct, frozen=True):
         zeros = np.zeros(len(units), np.int64)
         limits = is_unused * _get_budget(public, Purpose.TRAINING)
         versions = zeros + public.lineage.version + 1
-        return LabelAccounts(units, zeros, limits, labels, versions, weights=weights)
+        is_drawn = self.units.get_values(self.units.is_assigned, units)
+        return LabelAccounts(units, zeros, limits, labels, versions, zeros, weights, is_drawn)
 
     def admit_uploads(self, public: PublicState, sequence: int) -> "Ledger":
         """If the round that has just opened has a cohort, pin the uploads up to `sequence`."""

@@ -123,6 +123,8 @@ class LabelBatch(NamedTuple):
     versions: np.ndarray
     """The version that each label entered, or is about to enter."""
     remaining_rho: np.ndarray
+    is_drawn: np.ndarray
+    """False for an import."""
 
 
 class Learner(Protocol):

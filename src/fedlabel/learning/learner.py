@@ -100,7 +100,7 @@ class DefaultLearner:
         is_waiting = schedule.remaining_step_count and schedule.is_multistep
         label_query = None
         if schedule.remaining_step_count:
-            label_query = self._optimizer.plan_query(schedule)
+            label_query = self._optimizer.plan_query(state, schedule)
             if read_section(state, Schedule).round_index != context.round_index:
                 label_query = self._discovery.extend_label_query(state, label_query)
         pick_query = None if is_waiting else self._selector.plan_query(state, context)
@@ -272,7 +272,8 @@ class DefaultLearner:
         """Take the vector length of a clipped sum from the vectors of an empty batch."""
         features, column = np.zeros((0, self._settings.feature_count), np.float32), np.zeros(0, int)
         if isinstance(query, LabelQuery):
-            blocks = self.compute_label_vectors(state, query, LabelBatch(features, *[column] * 3))
+            labels = LabelBatch(features, column, column, np.zeros(0), column > 0)
+            blocks = self.compute_label_vectors(state, query, labels)
         elif isinstance(query, SampleQuery | TailQuery):
             blocks = self.compute_pool_vectors(state, query, UnitBatch(features, *[column] * 3))
         else:

@@ -74,6 +74,11 @@ def join_columns(first: SectionT, *others: SectionT) -> SectionT:
     return _map_arrays(lambda *arrays: np.hstack(arrays), first, *others)
 
 
+def select_columns(mask: np.ndarray, selected: SectionT, others: SectionT) -> SectionT:
+    """Take the last axis of a struct of arrays from `selected` where `mask` is true."""
+    return _map_arrays(lambda first, second: np.where(mask, first, second), selected, others)
+
+
 def write_sections(*sections: msgspec.Struct) -> LearnerState:
     """Return the arrays from which `read_section` restores each of `sections`."""
     arrays: LearnerState = {}

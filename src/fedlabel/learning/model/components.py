@@ -34,6 +34,11 @@ class Components(msgspec.Struct, frozen=True):
     """The recent growth of `label_counts` in one epoch."""
 
     @property
+    def is_class_known(self) -> np.ndarray:
+        """Whether each component's class has a confirmed one."""
+        return np.isin(self.classes, self.classes[self.is_confirmed])
+
+    @property
     def growth_rates(self) -> np.ndarray:
         return np.asarray(
             np.maximum(self.label_rates, 0) / (self.label_counts + _COUNT_NOISE_BOUND)

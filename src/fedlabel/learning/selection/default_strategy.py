@@ -32,6 +32,8 @@ MAX_PURITY = 1.25
 _REFERENCE_PURITY = 0.06
 """A confirmed component of this purity gets as many picks as the search for an unknown class."""
 _CONFIRMED_WEIGHT_RANGE = (0.25, 2.0)
+_SEARCH_WEIGHT = 6.0
+"""Of a candidate that searches from examples. That of an unknown class is 1."""
 _INITIAL_EXCESS_STDS = 5.0
 _INITIAL_STRATA_COUNT = 4
 
@@ -148,6 +150,9 @@ class DefaultStrategy:
         )
         weights /= 1 + (components.label_counts > parameters.sufficient_label_count)
         weights *= (components.precisions > 0) & (is_confirmed | model.pick_rates.any())
+        is_searching = model.search_purities > 0
+        weights = np.where(is_searching, _SEARCH_WEIGHT, weights)
+        purities = np.where(is_searching, model.search_purities, purities)
         component_count = (1 - parameters.exploration_share) * count
         counts = limit_by_class(model, weights, purities, component_count, class_limit)
         other_count = count - counts.sum()

@@ -56,6 +56,8 @@ class PublicModel(NamedTuple):
     """Each group's picks, averaged like `Components.label_rates`. Newer groups have no element."""
     strata_index: int
     """The number of strata changes so far."""
+    search_purities: np.ndarray
+    """For a candidate that searches from examples, the share of its class in its picks. Else 0."""
 
     def analyze_frames(self, features: np.ndarray) -> FrameAnalysis:
         compressed = compress_features(self.embedding, features)

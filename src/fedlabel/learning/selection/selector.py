@@ -32,6 +32,7 @@ from fedlabel.learning.selection.score_cache import ScoreCache
 from fedlabel.learning.selection.strata import Strata
 from fedlabel.learning.selection.strategies import create_strategy
 from fedlabel.learning.selection.tails import TailSample
+from fedlabel.learning.training import search
 
 MAX_CALIBRATION_COUNT = 4
 MAX_UNRESOLVED_COUNT = 45
@@ -85,7 +86,9 @@ class Selector:
     ) -> LearnerState:
         pool = pool_summary.create_pool_summary(embedding.direction_count)
         pool = replace(pool, unit_count=unit_count)
-        model = PublicModel(embedding, components, codebook, pool, np.zeros(0), 0)
+        model = PublicModel(
+            embedding, components, codebook, pool, np.zeros(0), 0, np.zeros(len(components.classes))
+        )
         strata = self._strategy.create_strata(model)
         selection = Selection(components, calibration.create_groups(0), strata)
         selection = replace(selection, strategy_id=self._strategy_id)
@@ -103,7 +106,8 @@ class Selector:
         )
         selection = replace(selection, groups=groups)
         age = selection.strata_age + epoch_count
-        if age < self._parameters.strata_epoch_count:
+        has_new_direction = search.read_searches(state).has_new_direction
+        if age < self._parameters.strata_epoch_count and not has_new_direction:
             return write_sections(replace(selection, strata_age=age))
         selection = replace(
             selection,
@@ -248,7 +252,7 @@ class Selector:
     ) -> list[np.ndarray]:
         rates = read_section(state, TailSample).tails.rates[batch.strata]
         # These fields change between the calibration and the picks.
-        model = model._replace(pick_rates=np.zeros(0), strata_index=0)
+        model = model._replace(pick_rates=np.zeros(0), strata_index=0, search_purities=np.zeros(0))
         return self._score_cache.score_units(model, batch.features, rates)
 
     def _choose_pick_count(self, context: RoundContext) -> float:
@@ -294,6 +298,7 @@ def _read_model(state: LearnerState) -> PublicModel:
         read_section(state, PoolSummary),
         selection.groups.pick_rates,
         selection.strata_index,
+        search.read_searches(state).columns.purities,
     )
 
 

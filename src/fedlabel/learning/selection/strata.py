@@ -14,6 +14,9 @@ MAX_STRATUM_COUNT = 32
 """Up to this many, the scan is limited by memory bandwidth and not by arithmetic."""
 DIRECTION_UNIT_COUNT = 5000
 """A direction claims at least about this many units, which is more than its tail needs."""
+_SEARCH_NORM_WEIGHT = -0.3
+_SEARCH_FLOOR_MARGIN = 0.07
+"""Examples need not be outliers, so their stratum ranks about by the cosine alone."""
 BAND_SLOPE = 0.01
 """Bands have outputs near zero, so they get the frames that no direction claims."""
 
@@ -47,7 +50,10 @@ def create_component_strata(model: PublicModel, max_count: int, norm_weight: flo
     fraction = DIRECTION_UNIT_COUNT / (model.pool.unit_count + 2 * DIRECTION_UNIT_COUNT)
     tail_projection = NormalDist().inv_cdf(1 - fraction) * get_projection_std(size)
     floors = np.minimum(boundaries, min(tail_projection, 0.5))
-    gains = norm_weight * (1 - (components.confidences * components.is_confirmed)[indices])
+    is_searching = model.search_purities[indices] > 0
+    floors -= _SEARCH_FLOOR_MARGIN * is_searching
+    noise_shares = 1 - components.confidences * components.is_confirmed
+    gains = np.where(is_searching, _SEARCH_NORM_WEIGHT, norm_weight * noise_shares[indices])
     weights = np.vstack([components.weights[:size, indices] / norms[indices], -(2**0.5) * gains])
     return Strata(weights, gains - floors, np.ones(len(floors)), floors, boundaries)
 

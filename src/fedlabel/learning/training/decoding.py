@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from fedlabel.learning.hyperparameters import Hyperparameters
 from fedlabel.learning.model.components import Components, get_projection_std
 from fedlabel.learning.model.embedding import DIRECTION_GAIN, Embedding
+from fedlabel.learning.training.search import Searches, resize_searches
 from fedlabel.learning.training.statistics import MASS_GAIN, RunningMeans, Statistics
 from fedlabel.learning.training.whitening import RESTORED_EXPONENT
 
@@ -23,6 +24,12 @@ _TAIL_DIRECTION_COUNT = 16
 _DISCRIMINANT_EXPONENT = 0.5
 """A precise mean is divided by the pool's variance to this power. That would amplify noise."""
 _PRIOR_LABEL_COUNT = 3
+_SEARCH_NEGATIVE_WEIGHT = 0.3
+"""A search's false picks resemble its class, so a larger weight turns it away from both."""
+_SEARCH_NORM_GAIN = -0.6
+"""Relative to the direction's norm. It cancels the growth of a projection with a frame's norm."""
+_SEARCH_SEPARATION = 3.5
+"""The prior distance of a class along the direction of its examples, in deviations."""
 _MAX_NEGATIVE_NORM = 0.4
 """Of the negatives' mean. A larger one is one tight cluster, such as a stuck sensor's frames."""
 _SIGNIFICANCE_RANGE = (2.0, 4.0)
@@ -80,9 +87,8 @@ def compute_bias_penalties(components: Components, embedding: Embedding) -> np.n
 
     With few features, their noise would outrank a weak confirmed component of the same class.
     """
-    is_known = np.isin(components.classes, components.classes[components.is_confirmed])
     penalties = _MAX_BIAS_PENALTY * (1 - compute_significances(components, embedding))
-    is_penalized = is_known & ~components.is_confirmed & embedding.is_expanded
+    is_penalized = components.is_class_known & ~components.is_confirmed & embedding.is_expanded
     return np.asarray(penalties * is_penalized, np.float32)
 
 
@@ -92,9 +98,12 @@ def decode_components(
     embedding: Embedding,
     pool_count: float,
     parameters: Hyperparameters,
+    searches: Searches,
 ) -> Components:
     """Return `components` with the weights, biases and confidences that `statistics` give."""
     size, (axes, variances, smoother) = embedding.direction_count, _compute_spectrum(embedding)
+    columns = resize_searches(searches, components).columns
+    is_searching, is_found = columns.is_searching, columns.is_found
     pool_std = DIRECTION_GAIN * get_projection_std(size + _TAIL_DIRECTION_COUNT)
 
     def compute_stds(weights: np.ndarray) -> np.ndarray:
@@ -112,8 +121,10 @@ def decode_components(
     negatives, negative_confidences = _estimate_negative_means(
         statistics.negatives, parameters.negative_signal_power / size
     )
-    weights = means - negatives * np.where(
-        components.is_confirmed, parameters.negative_weight, parameters.candidate_negative_weight
+    weights = means - negatives * np.select(
+        [components.is_confirmed, is_searching],
+        [parameters.negative_weight, _SEARCH_NEGATIVE_WEIGHT],
+        parameters.candidate_negative_weight,
     )
     ratios = np.maximum(smoother @ powers / noise - 1, 0)
     ratios += parameters.prior_signal_power * variances[:, None]
@@ -122,12 +133,17 @@ def decode_components(
     weights[:-1] = axes @ (filters / filters[:size].mean(axis=0) * (axes.T @ weights[:-1]))
     norm_gains = parameters.learned_norm_gain * components.is_confirmed
     weights[-1] *= norm_gains * confidences * negative_confidences
+    gains = np.where(
+        is_searching | is_found, _SEARCH_NORM_GAIN, parameters.xb * components.is_confirmed
+    )
+    weights[-1] += gains * np.linalg.norm(weights[:size], axis=0)
     weights /= compute_stds(weights)
 
     separations = np.sum(weights[:-1] * means[:-1], axis=0) * signals / energies
     separations = np.maximum(separations, parameters.min_separation)
+    separations = np.maximum(separations, _SEARCH_SEPARATION * is_searching)
     weights *= separations
-    weights[-1] += parameters.prior_norm_weight * (1 - confidences)
+    weights[-1] += parameters.prior_norm_weight * (1 - confidences) * ~(is_searching | is_found)
     odds = pool_count / (components.label_counts + _PRIOR_LABEL_COUNT)
     biases = -(separations**2) / 2 - np.log1p(odds)
 

@@ -16,6 +16,7 @@ from fedlabel.learning.model.classifier import compute_softmax
 from fedlabel.learning.model.components import Components
 from fedlabel.learning.model.embedding import compute_squared_norms, normalize_rows
 from fedlabel.learning.rates import MAX_RATE, compute_counted_share
+from fedlabel.learning.training.search import SearchStep, compute_amplitudes
 from fedlabel.learning.training.statistics import MASS_GAIN
 
 SURGE_SHARE = 0.05
@@ -52,6 +53,7 @@ class StepPlan(NamedTuple):
     """For each component. Means suffice unless the embedding has columns that are not whitened."""
     significances: np.ndarray
     is_expanded: bool
+    search_step: SearchStep
     error_rate: float
     settings: LearnerSettings
     parameters: Hyperparameters
@@ -78,7 +80,9 @@ class LabelSum(NamedTuple):
     error_counts: np.ndarray
     """The atypical defect labels, and their expected number if all labels were wrong."""
     surge_count: float
-    """The new defect labels that no confirmed component explains."""
+    """The new defect labels that no confirmed component explains, unless counted as examples."""
+    example_totals: np.ndarray
+    """In noise standard deviations. They take the place of the candidates' `bias_gradients`."""
 
 
 def _mark_nearest(logits: np.ndarray, classes: np.ndarray) -> np.ndarray:
@@ -151,20 +155,27 @@ def compute_label_vectors(
     )
     indicators = 1.0 * (classes[:, None] == np.unique(classes[components.is_confirmed]))
     is_atypical = (projections > _ATYPICAL_STDS) @ indicators == 0
+    is_member = is_own & is_nearest & ~components.is_confirmed
+    directions, example_counts = compute_amplitudes(plan.search_step, batch, is_member)
+    amplitudes = plan.compute_count_amplitude() * np.exp(-MAX_RATE * ages[:, None] / 2)
     counts = [
         targets,
-        weights * (is_own - probabilities),
+        weights * (is_own - probabilities) * components.is_confirmed + example_counts / amplitudes,
         weights * 2 * probabilities * (1 - probabilities),
         np.any(is_atypical & (is_own @ indicators > 0), axis=1),
         is_atypical.sum(axis=1) * _EXPOSURE_GAIN / (settings.class_count - 1),
     ]
-    amplitudes = plan.compute_count_amplitude() * np.exp(-MAX_RATE * ages[:, None] / 2)
-    is_surge = (is_own & is_nearest & ~components.is_confirmed).any(axis=1) & (ages == 0)
+    # A label whose direction a search measures has no budget for anything else.
+    is_usual = directions.sum(axis=1, keepdims=True) == 0
+    is_surge = is_member.any(axis=1) & (ages == 0) & ((directions + example_counts).sum(axis=1) == 0)
+    # Other labels would be mistaken for examples.
+    positives *= ~plan.search_step.is_starting
+    columns = [positives * is_usual + directions, negatives * is_usual, residuals * is_usual]
     rows = np.pad(normalize_rows(embedded), ((0, 0), (0, 1)), constant_values=MASS_GAIN)
     return [
-        OuterProduct(rows / math.hypot(1, MASS_GAIN), np.hstack([positives, negatives, residuals])),
-        OuterProduct(rows[:, -1:], abs(residuals)),
-        OuterProduct(amplitudes, np.column_stack(counts)),
+        OuterProduct(rows / math.hypot(1, MASS_GAIN), np.hstack(columns)),
+        OuterProduct(rows[:, -1:], abs(columns[-1])),
+        OuterProduct(amplitudes * is_usual, np.column_stack(counts)),
         OuterProduct(1.0 * is_surge[:, None], plan.compute_surge_amplitude() * is_surge[:, None]),
     ]
 
@@ -178,6 +189,7 @@ def read_label_sum(plan: StepPlan, total: np.ndarray) -> LabelSum:
     positives, negatives, residual_sums = np.hsplit(vectors, [size, 2 * size])
     gradients = np.zeros((len(vectors) + 1, size))
     gradients[:, plan.has_gradient] = np.vstack([residual_sums, masses])
+    example_totals = counts[size : 2 * size] / plan.settings.noise_std
     counts = counts * compute_counted_share(plan.step_size) / plan.compute_count_amplitude()
     label_counts, bias_gradients, curvatures = counts[:-2].reshape(3, size)
     return LabelSum(
@@ -189,4 +201,5 @@ def read_label_sum(plan: StepPlan, total: np.ndarray) -> LabelSum:
         curvatures / 2,
         counts[-2:] / [1, _EXPOSURE_GAIN],
         total[-1] / plan.compute_surge_amplitude(),
+        example_totals,
     )

@@ -14,25 +14,29 @@ from fedlabel.learning.interface import LabelBatch, LearnerSettings, LearnerStat
 from fedlabel.learning.model.components import Components, create_components
 from fedlabel.learning.model.embedding import Embedding, embed_features, normalize_rows
 from fedlabel.learning.rates import MAX_RATE, update_rates
-from fedlabel.learning.sections import join_columns, read_section, write_sections
-from fedlabel.learning.training import label_vectors
+from fedlabel.learning.sections import join_columns, read_section, select_columns, write_sections
+from fedlabel.learning.training import label_vectors, search
 from fedlabel.learning.training.averaging import update_average
 from fedlabel.learning.training.decoding import (
     compute_bias_penalties,
     compute_significances,
     decode_components,
 )
+from fedlabel.learning.training.encoder_fitting import EncoderFit
 from fedlabel.learning.training.label_vectors import SURGE_SHARE, LabelSum, StepPlan
 from fedlabel.learning.training.statistics import (
     MASS_GAIN,
     SMOOTHED_MASS_STD,
     RunningMeans,
     Statistics,
+    add_weighted_sum,
     create_statistics,
     update_means,
 )
 
 MAX_STEP_COUNT = 8
+_MAX_SHARE = 1 - (1 - SURGE_SHARE) * math.exp(-MAX_RATE)
+"""Of a step of one epoch. No sum takes more of what a label has left."""
 MAX_RETAINED_VERSIONS = 480
 MIN_BATCH_COUNT = 20
 """A smaller batch trains as if it had this size, since it may hold imports and corrections."""
@@ -101,9 +105,10 @@ class Optimizer:
             is_multistep=step_count > 1,
         )
 
-    def plan_query(self, schedule: Schedule) -> LabelQuery:
+    def plan_query(self, state: LearnerState, schedule: Schedule) -> LabelQuery:
         """Sites derive the step size from `max_share`."""
         share = 1 - (1 - SURGE_SHARE) * math.exp(-MAX_RATE * schedule.step_size)
+        share += self._plan_search_step(state).share * (1 - share / _MAX_SHARE)
         rho = self.settings.training_rho
         return LabelQuery("labels", rho, 0, schedule.version + 1 - len(schedule.ages), share)
 
@@ -128,26 +133,45 @@ class Optimizer:
         plan, embedding = self._create_plan(state, query), read_section(state, Embedding)
         opened = label_vectors.read_label_sum(plan, total)
         schedule = self.plan_round(state, context)
-        statistics = _update_statistics(read_section(state, Statistics), plan, opened)
-        components = decode_components(
-            _update_counts(plan, opened), statistics, embedding, pool_count, self.parameters
+        step = plan.search_step
+        found = search.apply_directions(step, context, opened.positives, embedding.direction_count)
+        searches, count = search.apply_counts(step, context, found.searches, opened.example_totals)
+        searches = replace(searches, age=searches.age + plan.step_size)
+        opened = opened._replace(
+            label_counts=opened.label_counts + found.label_counts,
+            surge_count=opened.surge_count + count,
         )
-        if (is_promoted := self._find_promotions(components)).any():
+        statistics = _update_statistics(read_section(state, Statistics), plan, opened, found)
+        arguments = embedding, pool_count, self.parameters, searches
+        components = decode_components(_update_counts(plan, opened), statistics, *arguments)
+        if (is_promoted := self._find_promotions(components, searches.columns)).any():
             added = create_components(embedding, components.classes[is_promoted])
             components = replace(components, is_confirmed=components.is_confirmed | is_promoted)
             statistics = join_columns(statistics, create_statistics(added))
-            components = decode_components(
-                join_columns(components, added), statistics, embedding, pool_count, self.parameters
-            )
+            components = decode_components(join_columns(components, added), statistics, *arguments)
         schedule = self._advance_schedule(schedule, context, plan, opened, can_retire)
-        average = update_average(state, components, plan.step_size)
-        return write_sections(components, statistics, schedule, average)
+        # A search may have started by chance, so only its picks assume that it is right.
+        idle = replace(searches, columns=replace(searches.columns, purities=0 * found.signals))
+        published = components
+        if searches.columns.is_searching.any():
+            published = decode_components(components, statistics, *arguments[:-1], idle)
+        average = update_average(state, published, plan.step_size)
+        return write_sections(components, statistics, schedule, average, searches)
 
     def has_label_signal(self, components: Components) -> bool:
         """Return whether some component has more labels than the noise of its count explains."""
         rho = self.settings.training_rho * self.parameters.count_share
         min_count = _SIGNAL_STDS * self.settings.noise_std / math.sqrt(2 * rho)
         return bool(components.label_counts.max() > min_count)
+
+    def _plan_search_step(self, state: LearnerState) -> search.SearchStep:
+        """Only a round's first sum counts examples, because no later one has new labels."""
+        schedule, components = read_section(state, Schedule), read_section(state, Components)
+        searches = search.read_searches(state, schedule.version)
+        is_due = searches.age >= search.PERIOD_EPOCHS or schedule.is_multistep
+        # In the placeholder embedding, examples would spend their budget on a poor direction.
+        is_due &= not (schedule.remaining_step_count or read_section(state, EncoderFit).is_first)
+        return search.SearchStep(searches, is_due, components, self.settings)
 
     def _create_plan(self, state: LearnerState, query: LabelQuery) -> StepPlan:
         components, schedule = read_section(state, Components), read_section(state, Schedule)
@@ -157,23 +181,30 @@ class Optimizer:
         error_count, exposure = np.maximum(schedule.error_counts, 0) + PRIOR_ERROR_COUNTS
         # With its penalty, a candidate would lose the labels of a new mode to confirmed components.
         biases = components.biases + compute_bias_penalties(components, embedding)
+        search_step = self._plan_search_step(state)
+        share = (query.max_share - search_step.share) / (1 - search_step.share / _MAX_SHARE)
         return StepPlan(
             replace(components, biases=biases),
-            -math.log((1 - query.max_share) / (1 - SURGE_SHARE)) / MAX_RATE,
+            -math.log((1 - share) / (1 - SURGE_SHARE)) / MAX_RATE,
             np.where(components.is_confirmed, rates, parameters.candidate_rate),
             components.is_confirmed & embedding.is_expanded,
             compute_significances(components, embedding),
             embedding.is_expanded,
+            search_step,
             min(error_count / exposure, MAX_ERROR_RATE),
             self.settings,
             parameters,
         )
 
-    def _find_promotions(self, components: Components) -> np.ndarray:
+    def _find_promotions(
+        self, components: Components, searches: search.ComponentSearches
+    ) -> np.ndarray:
         """Return which candidates have found a mode, as far as the vector length allows."""
         classes, parameters = components.classes, self.parameters
         is_promoted = (
             ~components.is_confirmed
+            & ~searches.is_searching
+            & (searches.example_counts == 0)
             & (components.confidences > parameters.confirmation_confidence)
             & (components.label_counts > parameters.confirmation_label_count)
             & (components.logit_stds > parameters.confirmation_separation)
@@ -249,14 +280,26 @@ def _limit_gradient_step(old: Statistics, new: RunningMeans, plan: StepPlan) -> 
     return replace(new, values=start + steps)
 
 
-def _update_statistics(old: Statistics, plan: StepPlan, opened: LabelSum) -> Statistics:
+def _add_search_sums(
+    old: RunningMeans, usual: RunningMeans, plan: StepPlan, found: search.SearchResult
+) -> RunningMeans:
+    """A searching candidate takes only the search's sums, because the others would dilute them."""
+    was_searching = plan.search_step.searches.columns.is_searching
+    # A candidate's precision also grows with sums that held only noise.
+    retained = np.maximum(old.precisions * np.where(was_searching, 1, plan.significances), 1e-3)
+    new = add_weighted_sum(old, found.totals, found.signals, retained)
+    return select_columns(was_searching | (found.signals > 0), new, usual)
+
+
+def _update_statistics(
+    old: Statistics, plan: StepPlan, opened: LabelSum, found: search.SearchResult
+) -> Statistics:
     components, step_size, rates, *_, parameters = plan
     is_candidate = ~components.is_confirmed
     # Until a class has a confirmed component, its candidate holds all that is known about it.
-    is_known = np.isin(components.classes, components.classes[components.is_confirmed])
     prior_shares = 1 - (1 - _MIN_PRIOR_SHARE) * plan.significances
-    decays = parameters.candidate_decay * is_candidate * np.where(is_known, 1, prior_shares)
-    retentions = np.exp(-decays * step_size)
+    decay_shares = is_candidate * np.where(components.is_class_known, 1, prior_shares)
+    retentions = np.exp(-parameters.candidate_decay * decay_shares * step_size)
     positives = update_means(
         old.positives,
         opened.positives,
@@ -265,6 +308,7 @@ def _update_statistics(old: Statistics, plan: StepPlan, opened: LabelSum) -> Sta
         _CANDIDATE_PRIOR_MASS * is_candidate * prior_shares,
         parameters.recency_weight,
     )
+    positives = _add_search_sums(old.positives, positives, plan, found)
     # Hard negatives lie along the component because they were chosen by it. The rest is signal.
     axes = np.pad(normalize_rows(components.weights[:-1].T.astype(np.float64)).T, ((0, 2), (0, 0)))
     negatives = update_means(

@@ -2,6 +2,7 @@
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from fedlabel.learning.model.components import Components
 from fedlabel.learning.rates import SMOOTHING_RATE
@@ -66,10 +67,17 @@ def update_means(
     retained = retentions * means.precisions
     retained *= 1 - recency_weight * weights**2 / (retained + weights**2 + 1e-9)
     retained = np.clip(retained, MIN_PRECISION, MAX_PRECISION)
+    return replace(add_weighted_sum(means, total, weights, retained), masses=masses)
+
+
+def add_weighted_sum(
+    means: RunningMeans, total: np.ndarray, weights: np.ndarray, retained: np.ndarray
+) -> RunningMeans:
+    """Add `total`, whose signals are `weights`. The old values get the precisions `retained`."""
     precisions = retained + weights**2
-    return RunningMeans(
+    return replace(
+        means,
         values=((retained * means.values + weights * total) / precisions).astype(np.float32),
         variances=(retained**2 * means.variances + weights**2) / precisions**2,
         precisions=precisions,
-        masses=masses,
     )

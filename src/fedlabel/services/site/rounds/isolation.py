@@ -26,7 +26,7 @@ def _create_probe(public: PublicState, batch: Batch) -> Batch:
     features = np.ones((1, public.get_federation().feature_count), np.float32)
     if isinstance(batch, LabelBatch):
         versions = np.full(1, public.lineage.version + 1)
-        return LabelBatch(features, np.zeros(1, np.int64), versions, np.zeros(1))
+        return LabelBatch(features, np.zeros(1, np.int64), versions, np.zeros(1), np.ones(1, bool))
     return UnitBatch(features, np.zeros(1, np.uint8), np.zeros(1, np.float32), np.zeros(1))
 
 

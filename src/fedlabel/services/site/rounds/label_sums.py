@@ -63,6 +63,7 @@ def sum_labels(
         labels.labels,
         labels.versions,
         remaining * charge_to_rho(1),
+        labels.is_drawn,
     )
 
     def sum_rows(weight: int, chunk: LabelBatch, limits: np.ndarray) -> Result:
