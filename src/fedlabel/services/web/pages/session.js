@@ -6,7 +6,7 @@ import { watchRequest } from "./outage.js";
 
 const TOKEN_PATTERN = /^[\w.~+/=-]+$/;
 
-const ticker = new Worker("/ticker.js");
+const ticker = new Worker("ticker.js");
 
 /** Resolve at the next polling time, also in a background tab. */
 export const waitForTick = () =>
@@ -44,7 +44,7 @@ async function fetchSession(roles) {
 function clearForeignData(session) {
   if (storage.get("session")?.name === session.name) return;
   const token = storage.get("token");
-  sessionStorage.clear();
+  storage.clear();
   storage.set("token", token);
 }
 
@@ -88,7 +88,7 @@ function endSession(reason = null, getUnsavedData = () => null) {
   // Running requests can write to the storage until the page is unloaded.
   addEventListener("pagehide", () => {
     const [{ name }, unsavedData] = [storage.get("session"), getUnsavedData()];
-    sessionStorage.clear();
+    storage.clear();
     if (unsavedData) {
       for (const entry of Object.entries({ ...unsavedData, session: { name } })) storage.set(...entry);
       reason += ` Sign in as ${name} in this tab to save your last answer.`;
@@ -126,7 +126,7 @@ async function pollSession() {
  */
 export async function startSession(roles, tokenName, confirmSignOut = () => true, getUnsavedData) {
   // Browsers refuse a service worker if the certificate is untrusted. Only reloads depend on it.
-  navigator.serviceWorker?.register("/service-worker.js", { type: "module" }).catch(() => {});
+  navigator.serviceWorker?.register("service-worker.js", { type: "module" }).catch(() => {});
   const header = document.querySelector("header");
   const offlineBadge = createBadge("bad", "No connection, retrying");
   offlineBadge.hidden = true;

@@ -40,11 +40,12 @@ class _ActiveLabel:
     label: int
     version: int
     remaining_charge: int
+    is_drawn: bool
 
 
 def _convert_accounts(accounts: LabelAccounts) -> dict[str, _ActiveLabel]:
     columns = accounts.units, accounts.labels, accounts.versions, accounts.limits - accounts.charges
-    rows = zip(*(column.tolist() for column in columns), strict=True)
+    rows = zip(*(column.tolist() for column in (*columns, accounts.is_drawn)), strict=True)
     return {format_assignment_id(unit): _ActiveLabel(*values) for unit, *values in rows}
 
 
@@ -83,10 +84,13 @@ class TrainingReplay:
         """Of one site's drawn units."""
         self._has_full_budget: dict[str, bool] = {}
         """Of one site's labels, when each entered its first sum."""
+        self._due_publications: list[Transition] = []
+        """Of one site. A version that omits it does not count, also after an aborted training."""
 
     def check_sums(self, evidence: Evidence) -> Iterator[str]:
         for name, site in evidence.sites.items():
             self._active, self._has_full_budget = {}, {}
+            self._due_publications = evidence.list_due_publications(name)
             self._weights, exempt_ids = evidence.index_weights(name), set[str]()
             losable_ids = list_losable_ids(self._history, name)
             for generation in site.generations:
@@ -162,7 +166,8 @@ class TrainingReplay:
         """Return the corrections with less than `min_charge` left, whose vector may be zero."""
         rows = _convert_accounts(accounts)
         for assignment_id, row in rows.items():
-            row.remaining_charge = self._active.get(assignment_id, row).remaining_charge
+            earlier = self._active.get(assignment_id, row)
+            row.remaining_charge, row.is_drawn = earlier.remaining_charge, earlier.is_drawn
         self._active |= rows
         corrected_ids = self._paid_ids.intersection(rows)
         return [key for key in corrected_ids if rows[key].remaining_charge < min_charge]
@@ -171,9 +176,12 @@ class TrainingReplay:
         """An abort discards the pending sum, and also the effect of the last opened one."""
         later = self._transitions[step.entry.index + 1 : step.entry.index + 3]
         if not any(isinstance(item.entry.action, Abort) for item in later):
+            due = (item for item in self._due_publications if item.entry.index > step.entry.index)
+            next_version = self._transitions[-1].after.lineage.version + 1
+            version = next((item.after.lineage.version for item in due), next_version)
             for assignment_id in assignment_ids:
                 key = name, assignment_id, self._active[assignment_id].label
-                self.trained_versions[key].add(step.during.lineage.version + 1)
+                self.trained_versions[key].add(version)
 
     def _sum_labels(
         self, name: str, state: PublicState, query: LabelQuery, skipped_ids: set[str]
@@ -191,6 +199,7 @@ class TrainingReplay:
             labels=np.array([row.label for row in rows], np.int64),
             versions=np.array([row.version for row in rows], np.int64),
             remaining_rho=remaining * charge_to_rho(1),
+            is_drawn=np.array([row.is_drawn for row in rows], bool),
         )
         weights = np.array([self._weights.get(key, FULL_WEIGHT) for key in assignment_ids], int)
         limits = np.minimum(remaining, (remaining * query.max_share).astype(np.int64))
