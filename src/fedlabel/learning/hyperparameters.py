@@ -68,7 +68,6 @@ class Hyperparameters(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     prior_norm_weight: _Weight = 5.0
     """The signal that a component's direction still misses shows in the norm of its frames."""
     learned_norm_gain: _Weight = 3.0
-    xb: _Logit = 0.0
     bias_prior_count: _Count = 12
 
     # Selection.

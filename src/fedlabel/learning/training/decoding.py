@@ -103,7 +103,7 @@ def decode_components(
     """Return `components` with the weights, biases and confidences that `statistics` give."""
     size, (axes, variances, smoother) = embedding.direction_count, _compute_spectrum(embedding)
     columns = resize_searches(searches, components).columns
-    is_searching, is_found = columns.is_searching, columns.is_found
+    is_searching, has_examples = columns.is_searching, columns.is_searching | columns.is_found
     pool_std = DIRECTION_GAIN * get_projection_std(size + _TAIL_DIRECTION_COUNT)
 
     def compute_stds(weights: np.ndarray) -> np.ndarray:
@@ -133,17 +133,14 @@ def decode_components(
     weights[:-1] = axes @ (filters / filters[:size].mean(axis=0) * (axes.T @ weights[:-1]))
     norm_gains = parameters.learned_norm_gain * components.is_confirmed
     weights[-1] *= norm_gains * confidences * negative_confidences
-    gains = np.where(
-        is_searching | is_found, _SEARCH_NORM_GAIN, parameters.xb * components.is_confirmed
-    )
-    weights[-1] += gains * np.linalg.norm(weights[:size], axis=0)
+    weights[-1] += _SEARCH_NORM_GAIN * has_examples * np.linalg.norm(weights[:size], axis=0)
     weights /= compute_stds(weights)
 
     separations = np.sum(weights[:-1] * means[:-1], axis=0) * signals / energies
     separations = np.maximum(separations, parameters.min_separation)
     separations = np.maximum(separations, _SEARCH_SEPARATION * is_searching)
     weights *= separations
-    weights[-1] += parameters.prior_norm_weight * (1 - confidences) * ~(is_searching | is_found)
+    weights[-1] += parameters.prior_norm_weight * (1 - confidences) * ~has_examples
     odds = pool_count / (components.label_counts + _PRIOR_LABEL_COUNT)
     biases = -(separations**2) / 2 - np.log1p(odds)
 

@@ -82,7 +82,7 @@ class LabelSum(NamedTuple):
     surge_count: float
     """The new defect labels that no confirmed component explains, unless counted as examples."""
     example_totals: np.ndarray
-    """In noise standard deviations. They take the place of the candidates' `bias_gradients`."""
+    """In noise standard deviations. They take the place of the candidates' `bias_curvatures`."""
 
 
 def _mark_nearest(logits: np.ndarray, classes: np.ndarray) -> np.ndarray:
@@ -160,14 +160,17 @@ def compute_label_vectors(
     amplitudes = plan.compute_count_amplitude() * np.exp(-MAX_RATE * ages[:, None] / 2)
     counts = [
         targets,
-        weights * (is_own - probabilities) * components.is_confirmed + example_counts / amplitudes,
-        weights * 2 * probabilities * (1 - probabilities),
+        weights * (is_own - probabilities),
+        # A candidate needs no curvature. With this sign, no other label can pass for an example.
+        weights * 2 * probabilities * (1 - probabilities) - example_counts / amplitudes,
         np.any(is_atypical & (is_own @ indicators > 0), axis=1),
         is_atypical.sum(axis=1) * _EXPOSURE_GAIN / (settings.class_count - 1),
     ]
     # A label whose direction a search measures has no budget for anything else.
     is_usual = directions.sum(axis=1, keepdims=True) == 0
-    is_surge = is_member.any(axis=1) & (ages == 0) & ((directions + example_counts).sum(axis=1) == 0)
+    is_surge = (
+        is_member.any(axis=1) & (ages == 0) & ((directions + example_counts).sum(axis=1) == 0)
+    )
     # Other labels would be mistaken for examples.
     positives *= ~plan.search_step.is_starting
     columns = [positives * is_usual + directions, negatives * is_usual, residuals * is_usual]
@@ -189,7 +192,7 @@ def read_label_sum(plan: StepPlan, total: np.ndarray) -> LabelSum:
     positives, negatives, residual_sums = np.hsplit(vectors, [size, 2 * size])
     gradients = np.zeros((len(vectors) + 1, size))
     gradients[:, plan.has_gradient] = np.vstack([residual_sums, masses])
-    example_totals = counts[size : 2 * size] / plan.settings.noise_std
+    example_totals = -counts[2 * size : 3 * size] / plan.settings.noise_std
     counts = counts * compute_counted_share(plan.step_size) / plan.compute_count_amplitude()
     label_counts, bias_gradients, curvatures = counts[:-2].reshape(3, size)
     return LabelSum(
