@@ -11,8 +11,10 @@ from fedlabel.cli.options import (
     DIRECTORY,
     SITE_COUNT,
     feature_names_option,
+    image_bucket_option,
     image_directory_option,
     parse_names,
+    request_quota_option,
 )
 from fedlabel.cli.output import print_progress, print_result
 from fedlabel.core.federation import ExtractorSettings, TimingSettings
@@ -51,8 +53,10 @@ def _reject_changed_options(
         "sites": len(federation.members),
         "workers": len(local_cluster.find_nodes(Role.WORKER, federation.site_names[0])),
         "daily_label_budget": federation.daily_label_budget,
+        "daily_request_quota": federation.request_quota,
         "manual_rounds": federation.timing.manual_rounds,
         "image_directory": local_cluster.configs[server_name].image_directory,
+        "image_buckets": local_cluster.configs[server_name].image_buckets,
     }
     given_values = context.params | {"extractor": extractor}
     for name, stored_value in stored_values.items():
@@ -79,12 +83,14 @@ def _reject_changed_options(
     help="Workers per site.",
 )
 @click.option("--daily-label-budget", default=2000, help="Assignments per UTC day over all sites.")
+@request_quota_option
 @click.option(
     "--manual-rounds",
     is_flag=True,
     help="Start rounds only on request, without deadlines or timing protection.",
 )
 @image_directory_option
+@image_bucket_option
 def start_cluster(
     directory: Path,
     classes: tuple[str, ...] | None,
@@ -93,6 +99,7 @@ def start_cluster(
     workers: int,
     manual_rounds: bool,
     image_directory: Path | None,
+    image_buckets: tuple[str, ...],
     **overrides: Any,
 ) -> None:
     """Create and start a cluster, or restart the nodes that are not running."""
@@ -109,7 +116,12 @@ def start_cluster(
         overrides["timing"] = _MANUAL_TIMING if manual_rounds else TimingSettings()
         site_specs = create_site_specs(sites, workers)
         spec = ClusterSpec(
-            classes, feature_count, site_specs, overrides, image_directory=image_directory
+            classes,
+            feature_count,
+            site_specs,
+            overrides,
+            image_directory=image_directory,
+            image_buckets=image_buckets,
         )
         local_cluster = LocalCluster.create(directory, spec)
     print_progress(f"Waiting for {len(local_cluster.configs)} nodes")

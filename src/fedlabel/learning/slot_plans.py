@@ -23,6 +23,7 @@ from fedlabel.learning.calendars import (
     get_daily_capacity,
     get_frame_seconds,
 )
+from fedlabel.learning.reservations import count_reserved_slots, deduct_quota
 
 MIN_PICK_COUNT = 24
 """The size of a plan is only known to about 10, so small budgets pick in fewer rounds."""
@@ -64,6 +65,7 @@ class SlotPlan(NamedTuple):
     slot_counts: np.ndarray
     allowance_shares: np.ndarray
     """In proportion to these, the sites divide the daily budget."""
+    reserved_count: int = 0
 
 
 @functools.lru_cache(maxsize=32)
@@ -113,6 +115,7 @@ def _compute_loads(federation: Federation, pick_count: float, class_limit: float
 @functools.lru_cache(maxsize=32)
 def plan_filled_batch(federation: Federation) -> SlotPlan:
     """Plan a batch whose spare slots take fillers. The smallest team needs most of a day for it."""
+    federation = deduct_quota(federation)
     members, shares = federation.staffed_members, compute_site_shares(federation)
     budget = federation.daily_label_budget
     capacities = np.array([compute_daily_slot_count(site, federation.timing) for site in members])
@@ -156,11 +159,20 @@ def plan_filled_batch(federation: Federation) -> SlotPlan:
 
 def count_daily_batches(federation: Federation, plan: SlotPlan) -> float:
     """Return how many batches with fillers the budget and the slowest site allow in a day."""
+    federation = deduct_quota(federation)
     members, timing = federation.pacing_members, federation.timing
     capacities = [compute_daily_slot_count(site, timing) for site in members]
     count = federation.daily_label_budget / plan.slot_counts.sum()
     slot_counts = plan.slot_counts[mark_pacing_sites(federation)]
     return float(min(math.floor(count) or count, (capacities / slot_counts).min()))
+
+
+def plan_filled_draw(federation: Federation, draw_index: int) -> SlotPlan:
+    """Add to `plan_filled_batch` the slots that the day's draw `draw_index` reserves."""
+    plan = plan_filled_batch(federation)
+    count = count_reserved_slots(federation, draw_index, count_daily_batches(federation, plan))
+    slot_counts = np.minimum(plan.slot_counts + count, MAX_SLOT_COUNT)
+    return plan._replace(slot_counts=slot_counts, reserved_count=count)
 
 
 def count_ordinary_units(federation: Federation, plan: SlotPlan) -> int:
@@ -192,6 +204,7 @@ def plan_on_call_day(federation: Federation, round_count: int) -> SlotPlan:
 
     Its `slot_counts` are what each site can take in one round.
     """
+    federation = deduct_quota(federation)
     members, timing = federation.staffed_members, federation.timing
     budget = federation.daily_label_budget
     capacities = np.array(list(map(get_daily_capacity, members)))
