@@ -44,6 +44,7 @@ from fedlabel.learning.training import encoder_fitting
 from fedlabel.learning.training.averaging import create_average, read_averaged_components
 from fedlabel.learning.training.encoder_fitting import EncoderFit
 from fedlabel.learning.training.optimizer import Optimizer, Schedule, create_schedule
+from fedlabel.learning.training.search import create_searches
 from fedlabel.learning.training.statistics import Statistics, create_statistics
 from fedlabel.learning.training.subspace import reduce_embedding
 from fedlabel.learning.training.transfer import transfer_components
@@ -59,7 +60,7 @@ MIN_POOL_COUNT = 500
 class DefaultLearner:
     """Implements `fedlabel.learning.interface.Learner`."""
 
-    version = 7
+    version = 8
 
     def __init__(self, settings: LearnerSettings) -> None:
         parameters = parse_hyperparameters(settings.options)
@@ -74,6 +75,7 @@ class DefaultLearner:
             fit = encoder_fitting.create_encoder_fit(self._settings.feature_count)
             components = create_components(fit.draft, np.arange(1, self._settings.class_count))
             current = write_sections(fit, fit.draft, components, create_schedule())
+            current |= write_sections(create_searches())
         fit = read_section(current, EncoderFit)
         if has_new_embedding := fit.is_pending and fit.notice_round_count == 0:
             current = current | self._install_embedding(current)

@@ -99,11 +99,16 @@ def decode_components(
     pool_count: float,
     parameters: Hyperparameters,
     searches: Searches,
+    is_published: bool = False,
 ) -> Components:
-    """Return `components` with the weights, biases and confidences that `statistics` give."""
+    """Return `components` with the weights, biases and confidences that `statistics` give.
+
+    A search may have started by chance, so it changes the published weights only once it succeeds.
+    """
     size, (axes, variances, smoother) = embedding.direction_count, _compute_spectrum(embedding)
     columns = resize_searches(searches, components).columns
-    is_searching, has_examples = columns.is_searching, columns.is_searching | columns.is_found
+    is_searching = columns.is_searching & (not is_published)
+    has_examples = is_searching | columns.is_found
     pool_std = DIRECTION_GAIN * get_projection_std(size + _TAIL_DIRECTION_COUNT)
 
     def compute_stds(weights: np.ndarray) -> np.ndarray:

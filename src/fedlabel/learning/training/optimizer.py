@@ -136,7 +136,6 @@ class Optimizer:
         step = plan.search_step
         found = search.apply_directions(step, context, opened.positives, embedding.direction_count)
         searches, count = search.apply_counts(step, context, found.searches, opened.example_totals)
-        searches = replace(searches, age=searches.age + plan.step_size)
         opened = opened._replace(
             label_counts=opened.label_counts + found.label_counts,
             surge_count=opened.surge_count + count,
@@ -150,11 +149,11 @@ class Optimizer:
             statistics = join_columns(statistics, create_statistics(added))
             components = decode_components(join_columns(components, added), statistics, *arguments)
         schedule = self._advance_schedule(schedule, context, plan, opened, can_retire)
-        # A search may have started by chance, so only its picks assume that it is right.
-        idle = replace(searches, columns=replace(searches.columns, purities=0 * found.signals))
+        is_last = not schedule.remaining_step_count
+        searches = search.advance_period(searches, plan.step_size, is_last, schedule.is_multistep)
         published = components
         if searches.columns.is_searching.any():
-            published = decode_components(components, statistics, *arguments[:-1], idle)
+            published = decode_components(components, statistics, *arguments, is_published=True)
         average = update_average(state, published, plan.step_size)
         return write_sections(components, statistics, schedule, average, searches)
 
@@ -165,13 +164,10 @@ class Optimizer:
         return bool(components.label_counts.max() > min_count)
 
     def _plan_search_step(self, state: LearnerState) -> search.SearchStep:
-        """Only a round's first sum counts examples, because no later one has new labels."""
-        schedule, components = read_section(state, Schedule), read_section(state, Components)
-        searches = search.read_searches(state, schedule.version)
-        is_due = searches.age >= search.PERIOD_EPOCHS or schedule.is_multistep
-        # In the placeholder embedding, examples would spend their budget on a poor direction.
-        is_due &= not (schedule.remaining_step_count or read_section(state, EncoderFit).is_first)
-        return search.SearchStep(searches, is_due, components, self.settings)
+        """Examples wait for the first fit, as the placeholder embedding may be poor."""
+        searches = search.read_searches(state, read_section(state, Schedule).version)
+        is_due = searches.is_due and not read_section(state, EncoderFit).is_first
+        return search.SearchStep(searches, is_due, read_section(state, Components), self.settings)
 
     def _create_plan(self, state: LearnerState, query: LabelQuery) -> StepPlan:
         components, schedule = read_section(state, Components), read_section(state, Schedule)

@@ -72,7 +72,9 @@ class Searches(msgspec.Struct, frozen=True):
     version: int
     previous_version: int
     """Those of the last two counts."""
-    age: float = PERIOD_EPOCHS
+    is_due: bool = False
+    """Whether the next sum counts examples."""
+    age: float = 0.0
     """The epochs since the last count."""
     assigned_estimate: float = 0.0
     """`RoundContext.assigned_estimate` at the last count."""
@@ -126,6 +128,10 @@ def _create_columns(count: int) -> ComponentSearches:
     return ComponentSearches(zeros, zeros, zeros, zeros > 0)
 
 
+def create_searches() -> Searches:
+    return Searches(_create_columns(0), 0, 0, is_due=True)
+
+
 def resize_searches(searches: Searches, components: Components) -> Searches:
     """Components are only appended, unless the first fit has restarted the training."""
     added_count = len(components.classes) - len(searches.columns.purities)
@@ -140,6 +146,16 @@ def read_searches(state: LearnerState, version: int = 0) -> Searches:
     if has_section(state, Searches):
         searches = read_section(state, Searches)
     return resize_searches(searches, read_section(state, Components))
+
+
+def advance_period(
+    searches: Searches, step_size: float, is_last_step: bool, is_multistep: bool
+) -> Searches:
+    """Only a round's first sum counts examples, because no later one has new labels."""
+    age = searches.age + step_size
+    return replace(
+        searches, age=age, is_due=is_last_step and (is_multistep or age >= PERIOD_EPOCHS)
+    )
 
 
 def compute_amplitudes(
