@@ -76,7 +76,7 @@ def join_columns(first: SectionT, *others: SectionT) -> SectionT:
 
 def select_columns(mask: np.ndarray, selected: SectionT, others: SectionT) -> SectionT:
     """Take the last axis of a struct of arrays from `selected` where `mask` is true."""
-    return _map_arrays(lambda first, second: np.where(mask, first, second), selected, others)
+    return _map_arrays(lambda *arrays: np.where(mask, arrays[0], arrays[1]), selected, others)
 
 
 def write_sections(*sections: msgspec.Struct) -> LearnerState:
