@@ -5,9 +5,9 @@ import pytest
 
 from fedlabel.core.mechanisms.sums import LabelQuery
 from fedlabel.learning.interface import PickLimits
+from fedlabel.learning.search_state import Searches
 from fedlabel.learning.sections import read_section
 from fedlabel.learning.training import search
-from fedlabel.learning.training.search import Searches
 from tests.support.defect_data import measure_precisions
 from tests.support.learner_run import LearnerRun
 

@@ -36,6 +36,7 @@ from fedlabel.learning.model.embedding import Embedding
 from fedlabel.learning.model.encoder import create_encoder
 from fedlabel.learning.model.scorer import Scorer
 from fedlabel.learning.plugins import Factory, find_factory
+from fedlabel.learning.search_state import create_searches
 from fedlabel.learning.sections import join_columns, read_section, write_sections
 from fedlabel.learning.selection.public_model import PoolSummary
 from fedlabel.learning.selection.selector import Selector
@@ -44,7 +45,6 @@ from fedlabel.learning.training import encoder_fitting
 from fedlabel.learning.training.averaging import create_average, read_averaged_components
 from fedlabel.learning.training.encoder_fitting import EncoderFit
 from fedlabel.learning.training.optimizer import Optimizer, Schedule, create_schedule
-from fedlabel.learning.training.search import create_searches
 from fedlabel.learning.training.statistics import Statistics, create_statistics
 from fedlabel.learning.training.subspace import reduce_embedding
 from fedlabel.learning.training.transfer import transfer_components

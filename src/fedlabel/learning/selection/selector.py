@@ -24,6 +24,7 @@ from fedlabel.learning.model.codebook import Codebook
 from fedlabel.learning.model.components import Components
 from fedlabel.learning.model.embedding import Embedding
 from fedlabel.learning.rates import compute_counted_share, update_rates
+from fedlabel.learning.search_state import read_searches
 from fedlabel.learning.sections import read_section, write_sections
 from fedlabel.learning.selection import calibration, pool_summary, tails
 from fedlabel.learning.selection.calibration import Groups
@@ -32,7 +33,6 @@ from fedlabel.learning.selection.score_cache import ScoreCache
 from fedlabel.learning.selection.strata import Strata
 from fedlabel.learning.selection.strategies import create_strategy
 from fedlabel.learning.selection.tails import TailSample
-from fedlabel.learning.training import search
 
 MAX_CALIBRATION_COUNT = 4
 MAX_UNRESOLVED_COUNT = 45
@@ -106,7 +106,7 @@ class Selector:
         )
         selection = replace(selection, groups=groups)
         age = selection.strata_age + epoch_count
-        has_new_direction = search.read_searches(state).has_new_direction
+        has_new_direction = read_searches(state).has_new_direction
         if age < self._parameters.strata_epoch_count and not has_new_direction:
             return write_sections(replace(selection, strata_age=age))
         selection = replace(
@@ -298,7 +298,7 @@ def _read_model(state: LearnerState) -> PublicModel:
         read_section(state, PoolSummary),
         selection.groups.pick_rates,
         selection.strata_index,
-        search.read_searches(state).columns.purities,
+        read_searches(state).columns.purities,
     )
 
 

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from fedlabel.learning.hyperparameters import Hyperparameters
 from fedlabel.learning.model.components import Components, get_projection_std
 from fedlabel.learning.model.embedding import DIRECTION_GAIN, Embedding
-from fedlabel.learning.training.search import Searches, resize_searches
+from fedlabel.learning.search_state import Searches, resize_searches
 from fedlabel.learning.training.statistics import MASS_GAIN, RunningMeans, Statistics
 from fedlabel.learning.training.whitening import RESTORED_EXPONENT
 

@@ -14,6 +14,7 @@ from fedlabel.learning.interface import LabelBatch, LearnerSettings, LearnerStat
 from fedlabel.learning.model.components import Components, create_components
 from fedlabel.learning.model.embedding import Embedding, embed_features, normalize_rows
 from fedlabel.learning.rates import MAX_RATE, update_rates
+from fedlabel.learning.search_state import ComponentSearches, read_searches
 from fedlabel.learning.sections import join_columns, read_section, select_columns, write_sections
 from fedlabel.learning.training import label_vectors, search
 from fedlabel.learning.training.averaging import update_average
@@ -165,7 +166,7 @@ class Optimizer:
 
     def _plan_search_step(self, state: LearnerState) -> search.SearchStep:
         """Examples wait for the first fit, as the placeholder embedding may be poor."""
-        searches = search.read_searches(state, read_section(state, Schedule).version)
+        searches = read_searches(state, read_section(state, Schedule).version)
         is_due = searches.is_due and not read_section(state, EncoderFit).is_first
         return search.SearchStep(searches, is_due, read_section(state, Components), self.settings)
 
@@ -192,9 +193,7 @@ class Optimizer:
             parameters,
         )
 
-    def _find_promotions(
-        self, components: Components, searches: search.ComponentSearches
-    ) -> np.ndarray:
+    def _find_promotions(self, components: Components, searches: ComponentSearches) -> np.ndarray:
         """Return which candidates have found a mode, as far as the vector length allows."""
         classes, parameters = components.classes, self.parameters
         is_promoted = (

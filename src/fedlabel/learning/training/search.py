@@ -8,14 +8,13 @@ the labels that those find spend theirs at once too. See journal/known-examples.
 import math
 from typing import NamedTuple
 
-import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from fedlabel.learning.interface import LabelBatch, LearnerSettings, LearnerState, RoundContext
+from fedlabel.learning.interface import LabelBatch, LearnerSettings, RoundContext
 from fedlabel.learning.model.components import Components
 from fedlabel.learning.model.embedding import normalize_rows
-from fedlabel.learning.sections import has_section, join_columns, read_section
+from fedlabel.learning.search_state import ComponentSearches, Searches
 from fedlabel.learning.training.statistics import MASS_GAIN
 
 PERIOD_EPOCHS = 0.2
@@ -48,40 +47,6 @@ _PICK_STDS = 4.5
 _SIGNAL_MARGIN = 1.0
 """In noise deviations. Neither noise nor a wrong label should turn the direction."""
 _ROW_NORM = math.hypot(1, MASS_GAIN)
-
-
-class ComponentSearches(msgspec.Struct, frozen=True):
-    """One element for each component. Only a candidate searches."""
-
-    example_counts: np.ndarray
-    """The noisy count of the examples that the next sum measures, or 0."""
-    purities: np.ndarray
-    """The most of a search's picks that may be of its class. It is 0 without a search."""
-    start_estimates: np.ndarray
-    """`RoundContext.assigned_estimate` at the start of the search."""
-    is_found: np.ndarray
-    """Whether the search has succeeded."""
-
-    @property
-    def is_searching(self) -> np.ndarray:
-        return np.asarray(self.purities > 0)
-
-
-class Searches(msgspec.Struct, frozen=True):
-    columns: ComponentSearches
-    version: int
-    previous_version: int
-    """Those of the last two counts."""
-    is_due: bool = False
-    """Whether the next sum counts examples."""
-    age: float = 0.0
-    """The epochs since the last count."""
-    assigned_estimate: float = 0.0
-    """`RoundContext.assigned_estimate` at the last count."""
-    limit_share: float = 0.0
-    """The class limit of the last planned draw, relative to its picks."""
-    has_new_direction: bool = False
-    """Whether the last sum has turned a searching candidate."""
 
 
 class SearchStep(NamedTuple):
@@ -121,31 +86,6 @@ class SearchResult(NamedTuple):
     """Of `totals`, in noise deviations. It is 0 for a component that they do not change."""
     label_counts: np.ndarray
     """The found labels, which have too little budget left for the usual counts."""
-
-
-def _create_columns(count: int) -> ComponentSearches:
-    zeros = np.zeros(count)
-    return ComponentSearches(zeros, zeros, zeros, zeros > 0)
-
-
-def create_searches() -> Searches:
-    return Searches(_create_columns(0), 0, 0, is_due=True)
-
-
-def resize_searches(searches: Searches, components: Components) -> Searches:
-    """Components are only appended, unless the first fit has restarted the training."""
-    added_count = len(components.classes) - len(searches.columns.purities)
-    if added_count < 0:
-        return replace(searches, columns=_create_columns(len(components.classes)))
-    return replace(searches, columns=join_columns(searches.columns, _create_columns(added_count)))
-
-
-def read_searches(state: LearnerState, version: int = 0) -> Searches:
-    """A state without the section has counted the examples up to `version`."""
-    searches = Searches(_create_columns(0), version, version)
-    if has_section(state, Searches):
-        searches = read_section(state, Searches)
-    return resize_searches(searches, read_section(state, Components))
 
 
 def advance_period(
