@@ -16,6 +16,8 @@ _MIN_RESERVOIR_SIZE = 4096
 _MAX_RESERVOIR_SIZE = 2**20
 _RESERVOIR_REQUEST_COUNT = 2
 """The reservoir holds this many requests of the largest size so far."""
+_RESERVOIR_COUNT = 4
+"""Each size of a roster needs its own, and the most recent ones are kept."""
 
 
 class NoiseSource(Protocol):
@@ -46,12 +48,12 @@ def _create_sampler(scale: float) -> Callable[[int], np.ndarray]:
 class _Reservoir:
     """Samples drawn ahead by a background thread. Each is returned once and never stored."""
 
-    def __init__(self, draw_samples: Callable[[int], np.ndarray]) -> None:
+    def __init__(self, draw_samples: Callable[[int], np.ndarray], target_size: int) -> None:
+        self.target_size = target_size
         self._draw_samples = draw_samples
         self._lock = threading.Lock()
         self._samples = np.empty(_MAX_RESERVOIR_SIZE + _REFILL_BATCH_SIZE, np.int64)
         self._size = 0
-        self._target_size = _MIN_RESERVOIR_SIZE
         self._is_refilling = False
 
     def take_samples(self, count: int) -> np.ndarray:
@@ -67,8 +69,8 @@ class _Reservoir:
     def reserve_samples(self, count: int) -> None:
         with self._lock:
             requested_size = min(_RESERVOIR_REQUEST_COUNT * count, _MAX_RESERVOIR_SIZE)
-            self._target_size = max(self._target_size, requested_size)
-            if not self._is_refilling and self._size < self._target_size:
+            self.target_size = max(self.target_size, requested_size)
+            if not self._is_refilling and self._size < self.target_size:
                 self._is_refilling = True
                 threading.Thread(target=self._refill_samples, name="noise", daemon=True).start()
 
@@ -78,7 +80,7 @@ class _Reservoir:
             with self._lock:
                 self._samples[self._size : self._size + len(batch)] = batch
                 self._size += len(batch)
-                if self._size >= self._target_size:
+                if self._size >= self.target_size:
                     self._is_refilling = False
                     return
 
@@ -99,10 +101,15 @@ class ExactNoise:
 
     def _get_reservoir(self, honest_site_count: int) -> _Reservoir:
         with self._lock:
-            if honest_site_count not in self._reservoirs:
+            if not (reservoir := self._reservoirs.pop(honest_site_count, None)):
                 sampler = _create_sampler(compute_share_std(honest_site_count))
-                self._reservoirs[honest_site_count] = _Reservoir(sampler)
-        return self._reservoirs[honest_site_count]
+                sizes = (item.target_size for item in self._reservoirs.values())
+                # The sums of a changed roster are as long as before. A draw's counts are few.
+                size = max(sizes, default=0) * (honest_site_count > 1)
+                reservoir = _Reservoir(sampler, max(size, _MIN_RESERVOIR_SIZE))
+            recent = [*self._reservoirs.items(), (honest_site_count, reservoir)]
+            self._reservoirs = dict(recent[-_RESERVOIR_COUNT:])
+            return reservoir
 
     def draw_uniform(self) -> int:
         return secrets.randbits(64) - 2**63

@@ -7,7 +7,9 @@ from typing import Annotated
 
 import msgspec
 
+from fedlabel.core.absences import find_wait_seconds
 from fedlabel.core.federation import Federation
+from fedlabel.core.messages import Versions
 from fedlabel.services.coordinator.documents import (
     Budget,
     CoordinatorStatus,
@@ -28,6 +30,7 @@ from fedlabel.services.web.documents import (
     ModelVersion,
     Schedule,
     convert_day,
+    convert_time,
     describe_model,
     describe_schedule,
 )
@@ -142,12 +145,7 @@ class CoordinatorApi:
         reasons = self.link.refine_reasons(status.waiting_reasons)
         day = convert_day(status.budget_day)
         sites = [
-            MemberStatus(
-                name,
-                self.link.is_site_connected(name),
-                reasons.get(name),
-                status.site_versions.get(name),
-            )
+            self._describe_member(name, reasons.get(name), status.site_versions.get(name))
             for name in dict.fromkeys([*federation.site_names, *status.leaving_sites, *reasons])
         ]
         absent_names = set(federation.suspended_sites) - {*status.leaving_sites, *reasons}
@@ -185,10 +183,31 @@ class CoordinatorApi:
         health_gauges = create_health_gauges(self.config, status.nodes)
         return render_metrics(create_gauges(status) + health_gauges)
 
+    def _describe_member(
+        self, name: str, waiting_reason: str | None, versions: Versions | None
+    ) -> MemberStatus:
+        state, omissions = self.driver.log.state, self.driver.omissions
+        is_connected = self.link.is_site_connected(name)
+        wait_seconds = find_wait_seconds(state, self.get_federation(), name)
+        is_stalled = waiting_reason not in (None, "pending")
+        seconds = omissions.find_remaining_seconds(state, name) if is_stalled else None
+        absence_reason = omissions.reasons.get(name, "pending") if is_connected else "unreachable"
+        return MemberStatus(
+            name,
+            is_connected,
+            waiting_reason,
+            versions,
+            None if wait_seconds is None else wait_seconds / 3600,
+            convert_time(round(self.scheduler.clock() + seconds) if seconds else None),
+            absence_reason if name in state.absent_sites else None,
+            name in state.backlogs,
+        )
+
     def _describe_round(self, summary: RoundSummary) -> Round:
         """A replica that is not driving the round knows only which sites are disconnected."""
         if summary.state == "running" and not summary.waiting_for:
-            site_names = self.get_federation().select_active().site_names
+            federation, absent_sites = self.get_federation(), self.driver.log.state.absent_sites
+            site_names = (n for n in federation.select_active().site_names if n not in absent_sites)
             absent = tuple(name for name in site_names if not self.link.is_site_connected(name))
             summary = msgspec.structs.replace(summary, waiting_for=absent)
         return describe_round(summary)

@@ -42,6 +42,7 @@ class Round(msgspec.Struct, frozen=True):
     budget_day: date | None
     budget_upper_bound: int | None
     note: str | None
+    absent_sites: tuple[str, ...]
 
 
 def describe_round(summary: RoundSummary) -> Round:
@@ -62,12 +63,21 @@ class Budget(msgspec.Struct, frozen=True):
 
 
 class MemberStatus(msgspec.Struct, frozen=True):
-    """`waiting_reason` is set while the current round waits for this site."""
+    """`waiting_reason` is set while the current round waits for this site.
+
+    An optional site has `max_wait_hours`. The round waits for it until `wait_ends_at`, and
+    `absence_reason` is set while rounds go on without it. `is_late` means that it gets no new
+    frames, because its team has not finished an earlier batch.
+    """
 
     name: str
     is_connected: bool
     waiting_reason: str | None
     versions: Versions | None
+    max_wait_hours: float | None = None
+    wait_ends_at: datetime | None = None
+    absence_reason: str | None = None
+    is_late: bool = False
 
 
 class CoordinatorStatus(msgspec.Struct, frozen=True):
@@ -91,7 +101,23 @@ def list_warnings(
 ) -> Iterator[str]:
     reasons = {site.name: site.waiting_reason for site in sites if site.waiting_reason}
     yield from list_stall_warnings(reasons)
-    if names := [site.name for site in sites if not site.is_connected and site.name not in reasons]:
+    if times := [site.wait_ends_at for site in sites if site.wait_ends_at]:
+        yield (
+            "The round waits for optional sites, and goes on without them at "
+            f"{max(times):%Y-%m-%dT%H:%M:%SZ}."
+        )
+    causes = (
+        f"{site.name} ({site.absence_reason})"
+        for site in sites
+        if site.is_connected and site.absence_reason not in (None, "unreachable", "pending")
+    )
+    if text := ", ".join(causes):
+        yield (
+            f"Connected, but left out of rounds: {text}. Each rejoins by itself once its operator "
+            'has followed "A round is waiting" in the runbook.'
+        )
+    present = (site for site in sites if not site.absence_reason and site.name not in reasons)
+    if names := [site.name for site in present if not site.is_connected]:
         yield (
             f"Not connected: {', '.join(names)}. The next round will wait, and labeling continues. "
             "Ask the operator there to check the site servers and their outbound connection."
@@ -114,7 +140,7 @@ def _get_sort_key(versions: Versions) -> tuple[int, ...]:
 
 def list_version_warnings(versions: Versions, sites: list[MemberStatus]) -> Iterator[str]:
     known = {"the coordinator": versions} | {
-        site.name: site.versions for site in sites if site.versions
+        site.name: site.versions for site in sites if site.versions and not site.absence_reason
     }
     newest = max(known.values(), key=_get_sort_key)
     if names := [name for name in known if known[name] != newest]:
@@ -141,6 +167,8 @@ def create_gauges(status: CoordinatorStatus) -> list[Metric]:
     site_versions = {site.name: site.versions for site in status.sites}
     connected = {site.name: site.is_connected for site in status.sites}
     waiting = {site.name: site.waiting_reason is not None for site in status.sites}
+    absent = {site.name: site.absence_reason is not None for site in status.sites}
+    late = {site.name: site.is_late for site in status.sites}
     return [
         create_gauge("round_index", "The running or the last round.", round_index),
         create_gauge("round_running", "1 while a round is running.", is_running),
@@ -150,6 +178,8 @@ def create_gauges(status: CoordinatorStatus) -> list[Metric]:
         create_gauge("daily_label_budget", "Limit of daily picks.", budget.daily_label_budget),
         create_labeled_gauge("site_connected", "1 if the site's link is up.", "site", connected),
         create_labeled_gauge("round_waiting", "1 if the site has yet to reply.", "site", waiting),
+        create_labeled_gauge("site_absent", "1 if rounds go on without it.", "site", absent),
+        create_labeled_gauge("site_late", "1 if batches go on without its team.", "site", late),
         create_gauge("warnings", "Warnings in the status.", len(status.warnings)),
         create_version_metric({"coordinator": status.versions} | site_versions),
         *create_batch_gauges(status.batch),

@@ -43,6 +43,8 @@ class RoundSummary(msgspec.Struct, frozen=True):
     """Why the round published nothing, could not be planned, or found the pools expired."""
     waiting_for: tuple[str, ...] = ()
     """Not stored: the coordinator that answers fills it in."""
+    absent_sites: tuple[str, ...] = ()
+    """The optional sites that the round omitted."""
 
 
 def summarize_round(
@@ -76,6 +78,7 @@ def summarize_round(
         budget_day=ended.budget.day,
         budget_upper_bound=ended.budget.drawn.count,
         note=note,
+        absent_sites=ended.absent_sites,
     )
 
 

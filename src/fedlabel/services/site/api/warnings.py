@@ -42,10 +42,16 @@ def list_protocol_warnings(protocol: ParticipantStatus) -> Iterator[str]:
             "and publishes no model meanwhile. Only this site sees this warning. Ask your experts "
             "to finish them. If the team is away for weeks, the alliance can suspend this site."
         )
+    if protocol.is_late:
+        yield (
+            f"The alliance has gone on without this site's team ({protocol.slot_count:,} slots "
+            "left). Its labels still train, but it gets no new frames until those are finished."
+        )
     if protocol.last_refusal:
         yield (
             f"This site refused the coordinator's last request: {protocol.last_refusal}. Rounds "
-            'wait, and labeling continues. See "A round is waiting" in the runbook.'
+            "wait, or go on without an optional site, and labeling continues. "
+            'See "A round is waiting" in the runbook.'
         )
     if protocol.is_restored:
         yield (

@@ -202,7 +202,8 @@ class Participant:
 
     async def get_status(self) -> ParticipantStatus:
         state, versions = await self.log.refresh(), get_versions(self._get_federation())
-        return await read_status(self._store, state, self._clock(), versions, self._last_refusal)
+        store, now = self._store, self._clock()
+        return await read_status(store, self.name, state, now, versions, self._last_refusal)
 
     async def wait_for_punctual_round(self, until_tick: bool = False) -> None:
         timing = self._get_federation().timing

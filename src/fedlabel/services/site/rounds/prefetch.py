@@ -96,6 +96,7 @@ class RoundPrefetcher:
         public = state.public
         if public.round_index != self._loaded_round_index and not public.get_round().has_label_step:
             self._loaded_round_index = public.round_index
+            self._noise.reserve_gaussian(0, public.get_federation().honest_site_count)
             await self._participant.builder.label_reader.load_features(state)
 
     async def _fill_caches(self, head: SiteState, tick_time: int) -> None:

@@ -57,6 +57,8 @@ class ParticipantStatus(msgspec.Struct, frozen=True):
     """Those of them that fit in the rest of the UTC day's allowance."""
     has_coverage: bool = True
     """False until a round has selected frames or missed a shard. `coverage` is 1 until then."""
+    is_late: bool = False
+    """A batch has closed without this site's team, which still has slots of it."""
 
 
 def create_privacy_report(ledger: Ledger, settings: PrivacySettings) -> PrivacyReport:
@@ -81,6 +83,7 @@ def create_privacy_report(ledger: Ledger, settings: PrivacySettings) -> PrivacyR
 
 async def read_status(
     store: Store,
+    site_name: str,
     state: SiteState,
     time: float,
     versions: Versions,
@@ -91,6 +94,7 @@ async def read_status(
     if not public.batch.is_timed:
         # A commit writes the picks before their slots.
         slot_count = min(slot_count, (await count_states(store)).queued_count)
+    is_awaited = public.batch.is_waiting_for(site_name, public.time)
     return ParticipantStatus(
         log_length=public.next_index,
         round_index=public.round_index if public.next_index else None,
@@ -102,8 +106,9 @@ async def read_status(
         last_refusal=last_refusal,
         versions=versions,
         batch=batch,
-        is_blocking_batch=bool(batch and batch.is_late and slot_count),
+        is_blocking_batch=bool(batch and batch.is_late and slot_count and is_awaited),
         slot_count=slot_count,
         today_slot_count=min(slot_count, today_count),
         has_coverage=public.assigned_estimate > 0 or state.coverage < 1,
+        is_late=site_name in public.backlogs and slot_count > 0,
     )
