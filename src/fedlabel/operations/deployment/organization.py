@@ -1,9 +1,14 @@
 """The directory of one organization, which is a site or the coordinator.
 
-ca.pem             the organization's certificate authority (public)
+ca.pem             the organization's certificate authority, constrained to its hosts
+company/           the company's own certificate for the API ports, if installed
+worker-ca.pem      the authority of a site's workers, which the store does not trust (public)
 federation.toml    the federation file that the organization has accepted (public)
 client.json        the first operator token, for commands; no node reads it
+commands.jsonl     the commands that have run here, for the security log
 workers.toml       a site's workers, once they have changed
+service.env        the environment of the systemd unit, which may hold passwords
+cache/             compiled kernels and etcd, if the account has no writable home
 private/           the authority's key; no node reads it
 nodes/NAME/        node.toml, identity.pem, data/ and, for a site server, masking.key
 """
@@ -20,13 +25,14 @@ from msgspec.structs import replace
 from fedlabel.core.federation import CoordinatorSettings
 from fedlabel.core.masks import MaskingKey
 from fedlabel.errors import InvalidInputError
-from fedlabel.operations.deployment.certificates import CertificateAuthority
+from fedlabel.operations.deployment.certificates import LOOPBACK_NAMES, CertificateAuthority
 from fedlabel.operations.deployment.topology import (
     LOOPBACK_HOST,
     SERVER_COUNT,
     Topology,
     get_listen_address,
 )
+from fedlabel.storage.node import ownership
 from fedlabel.storage.node.config import (
     Address,
     InitialToken,
@@ -55,6 +61,18 @@ class Organization:
     def get_public_file(self, site: str | None) -> Path:
         return self.directory / ("coordinator.toml" if site is None else f"{site}.member.toml")
 
+    def _find_service_directory(self) -> Path:
+        """Return a directory that belongs to the account that runs the nodes."""
+        self.read_configs()
+        return next(self.directory.glob("nodes/*/data"), self.directory / "nodes")
+
+    def act_as_owner(self) -> contextlib.AbstractContextManager[None]:
+        """Inside the block, a command that runs as root writes files that the nodes can read."""
+        return ownership.act_as_owner(self._find_service_directory())
+
+    def switch_to_owner(self) -> None:
+        ownership.switch_to_owner(self._find_service_directory())
+
     @contextlib.contextmanager
     def lock_directory(self) -> Iterator[None]:
         """Exclude other commands that change the files of this existing organization."""
@@ -62,12 +80,16 @@ class Organization:
         descriptor = os.open(self.directory, os.O_RDONLY)
         try:
             fcntl.flock(descriptor, fcntl.LOCK_EX)
-            yield
+            with self.act_as_owner():
+                yield
         finally:
             os.close(descriptor)
 
+    def _list_config_files(self) -> list[Path]:
+        return sorted(self.directory.glob("nodes/*/node.toml"))
+
     def read_configs(self) -> list[NodeConfig]:
-        paths = sorted(self.directory.glob("nodes/*/node.toml"))
+        paths = self._list_config_files()
         if not paths:
             raise InvalidInputError(
                 f"{self.directory} has no nodes; create them with `fedlabel site init` or "
@@ -156,16 +178,29 @@ class Organization:
     def complete_creation(self) -> None:
         self._creation_marker.unlink()
 
+    def load_authority(self) -> CertificateAuthority:
+        return CertificateAuthority.load(self.ca_file, self.ca_key_file)
+
     def issue_identities(
         self, configs: Sequence[NodeConfig], authority: CertificateAuthority | None = None
     ) -> None:
-        """Give each node a new key and certificate. A running node uses them without a restart."""
-        authority = authority or CertificateAuthority.load(self.ca_file, self.ca_key_file)
+        """Give each node a new key and certificate. A running node uses them without a restart.
+
+        `ca_file` is written last, because a new key in it makes every node restart.
+        """
+        authority = authority or self.load_authority()
+        worker_authority = authority.create_worker_authority()
+        if workers := [config for config in configs if config.role == Role.WORKER]:
+            write_file(workers[0].tls.worker_ca_file, worker_authority.encode_certificate())
         for config in configs:
-            is_local = config.host in (LOOPBACK_HOST, "localhost")
-            hosts = [LOOPBACK_HOST, "localhost"] if is_local else [config.host]
-            identity = authority.issue_identity(config.name, config.role, hosts)
+            issuer = worker_authority if config.role == Role.WORKER else authority
+            hosts = LOOPBACK_NAMES if config.host in LOOPBACK_NAMES else [config.host]
+            identity = issuer.issue_identity(config.name, config.role, hosts)
             write_file(config.tls.identity_file, identity, PRIVATE_MODE)
+        nodes = [*configs, *map(read_node_config, self._list_config_files())]
+        root = authority.constrain_names(node.host for node in nodes).encode_certificate()
+        if root != self.ca_file.read_bytes():
+            write_file(self.ca_file, root)
 
     def create_nodes(self, configs: Sequence[NodeConfig]) -> None:
         self.issue_identities(configs)

@@ -74,12 +74,17 @@ class AccountRegistry:
         account = self._get_cached_account(token_hash)
         if self._has_expired(account):
             raise UnauthorizedError(
-                f"the token of {account.name!r} expired at {convert_time(account.expires_at)}"
+                f"the token of {account.name!r} expired at {convert_time(account.expires_at)}; "
+                f"an operator issues a new one with `fedlabel {account.role} add --replace`"
             )
         if account.name not in self._request_buckets:
             self._request_buckets[account.name] = TokenBucket(REQUESTS_PER_SECOND, "requests")
         self._request_buckets[account.name].take_token()
         return account
+
+    def find_cached_account(self, token: str) -> Account | None:
+        """Return the account of `token` even if it has expired. It grants no access."""
+        return self._accounts_by_hash.get(hash_token(token))
 
     def _has_expired(self, account: Account) -> bool:
         return account.expires_at is not None and account.expires_at <= self._clock()

@@ -12,6 +12,8 @@ from fedlabel.errors import InvalidInputError
 from fedlabel.storage.node.files import read_toml, write_toml
 
 TokenRole = Literal["operator", "expert", "observer", "camera"]
+ALL_INTERFACES = "::"
+"""As a listen address, it stands for both IPv4 and IPv6, as far as the host has them."""
 
 
 class Role(StrEnum):
@@ -64,6 +66,11 @@ class TlsFiles(_Config, frozen=True):
     """The certificate authority of this node's own organization."""
     identity_file: Path
     """The private key and the certificate in one PEM file, so that renewal is one rename."""
+
+    @property
+    def worker_ca_file(self) -> Path:
+        """The authority of a site's workers. A site from release 0.3.0 gets it at a renewal."""
+        return self.ca_file.with_name("worker-ca.pem")
 
 
 class InitialToken(_Config, frozen=True, omit_defaults=True):

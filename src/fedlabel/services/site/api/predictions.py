@@ -26,7 +26,7 @@ from fedlabel.services.site.api.services import SiteApi, SiteServices
 from fedlabel.services.web.accounts import Account
 from fedlabel.services.web.bodies import MAX_SMALL_CONTENT_BYTES
 from fedlabel.services.web.concurrency import CoalescedRead
-from fedlabel.services.web.endpoints import CAMERA, EXPERT, OPERATOR, Download, endpoint
+from fedlabel.services.web.endpoints import CAMERA, EXPERT, Download, endpoint
 from fedlabel.storage.tables.frames import FrameBatch
 
 MAX_FILE_BYTES = 128 * 1024**2
@@ -72,7 +72,7 @@ class PredictionApi(SiteApi):
         self._small_executor = ThreadPoolExecutor(1, "predict")
         self._large_executor = ThreadPoolExecutor(1, "predict-large")
 
-    @endpoint("POST", "/v1/predictions", CAMERA, write_policy=None)
+    @endpoint("POST", "/v1/predictions", CAMERA, write_policy=None, unrecorded_roles=CAMERA)
     async def predict_groups(
         self, content: Annotated[bytes, MAX_FILE_BYTES], extractor: str = ""
     ) -> VerdictList:
@@ -88,7 +88,7 @@ class PredictionApi(SiteApi):
         batches = _read_batches(model, content)
         return await asyncio.wrap_future(executor.submit(model.predict_groups, batches))
 
-    @endpoint("GET", "/v1/predictions/model", OPERATOR + EXPERT, download_type=ONNX_TYPE)
+    @endpoint("GET", "/v1/predictions/model", CAMERA + EXPERT, download_type=ONNX_TYPE)
     async def download_production_model(
         self, account: Account, known_digest: str = ""
     ) -> Download | None:
