@@ -20,7 +20,9 @@ from fedlabel.core.replies import summarize_reply
 from fedlabel.errors import InvalidInputError, UnavailableError
 from fedlabel.learning.settings import get_versions
 from fedlabel.operations.deployment import federation_edits
-from fedlabel.tools.simulation.in_process import InProcessSite
+from fedlabel.services.site.rounds.state import open_site_log
+from fedlabel.tools.audit.replay import LogAuditor
+from fedlabel.tools.simulation.in_process import InProcessSite, derive_masking_key
 from fedlabel.tools.simulation.seeded_noise import SeededNoise
 from tests.support.protocol import (
     create_alliance,
@@ -265,6 +267,12 @@ async def test_returning_site_applies_the_commit_that_it_missed(interruption_cou
     assert await get_label_versions(site, labeled) == {2}
     assert (await site.models.get_lineage(2)).members == (*REQUIRED, "e")
     assert len(await label_queue(site)) == slot_count
+    await run_batch(alliance)
+    state, records = await open_site_log(site.store).read_history()
+    replay = LogAuditor(state, [derive_masking_key("e")])
+    await replay.check_records(site.store, records)
+    assert replay.message_digests
+    assert not replay.list_violations()
 
 
 async def test_site_with_a_commit_that_the_others_aborted_cannot_rejoin():

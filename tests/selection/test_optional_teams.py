@@ -56,6 +56,23 @@ def test_optional_team_in_another_shift_leaves_the_others_on_call():
     assert forecast_cadence(federation, NOON).models_per_day >= 15
 
 
+@pytest.mark.parametrize("optional_count", [1, 36, 124])
+def test_teams_on_call_draw_in_every_round_whoever_is_late(optional_count):
+    on_call = {"hourly_label_capacity": 240, "daily_label_capacity": 520}
+    teams = [create_team(f"o{i}", max_wait_hours=0, **on_call) for i in range(optional_count)]
+    federation, budget = create_federation(teams, **on_call), Budget().start_period(DAY, {})
+    late_names, pick_count = [], 0
+    for index in range(16):
+        time = DAY * SECONDS_PER_DAY + 8 * 3600 + 1800 * index
+        plan = batching.plan_draw(federation, budget, time, True, True, late_names)
+        assert plan.padding == "blanks"
+        assert plan.sites.keys().isdisjoint(late_names)
+        budget, pick_count = budget.add_draw(create_query(plan, DAY)), pick_count + plan.pick_count
+        late_names = [name for name in plan.sites if name.startswith("o")][::2]
+    assert budget.compute_claim_bound({}) <= federation.daily_label_budget
+    assert pick_count > 400
+
+
 def test_forecast_ends_a_batch_when_the_wait_for_a_slow_team_has_passed():
     federation = create_federation([create_team("night", 2, start_hour=0, max_wait_hours=7)])
     batch = Batch().add_draw(create_query(plan_first_draw(federation), DAY), 0, NOON)

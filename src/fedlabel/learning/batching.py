@@ -24,7 +24,13 @@ from fedlabel.learning.calendars import (
     get_frame_seconds,
 )
 from fedlabel.learning.slot_plans import MIN_PICK_COUNT, SlotPlan
-from fedlabel.learning.teams import Teams, compute_pool_share, fit_filled_batch, select_teams
+from fedlabel.learning.teams import (
+    Teams,
+    compute_pool_share,
+    fit_filled_batch,
+    select_pacing_teams,
+    select_teams,
+)
 
 _SEARCH_STEP_SECONDS = 1800
 _SEARCH_DAY_COUNTS = (8, 64, 512)
@@ -93,16 +99,15 @@ def list_common_rounds(federation: Federation, day: int) -> np.ndarray:
 
 
 @functools.lru_cache(maxsize=32)
-def find_on_call_plan(federation: Federation, day: int) -> SlotPlan | None:
-    """Return the plan of all of the day's picks, if each common round can draw some."""
-    if not (round_count := len(list_common_rounds(federation, day))):
-        return None
-    plan = slot_plans.plan_on_call_day(federation, round_count)
+def is_on_call_day(federation: Federation, day: int) -> bool:
+    """Return whether each common round can draw some picks, whichever optional sites take part."""
+    federation = select_pacing_teams(federation)
+    if not (federation.staffed_members and len(times := list_common_rounds(federation, day))):
+        return False
+    plan = slot_plans.plan_on_call_day(federation, len(times))
     filled = slot_plans.plan_filled_batch(federation)
     filled_count = filled.pick_count * slot_plans.count_daily_batches(federation, filled)
-    return (
-        plan if plan.pick_count >= max(MIN_PICK_COUNT, _MIN_ON_CALL_SHARE * filled_count) else None
-    )
+    return plan.pick_count >= max(MIN_PICK_COUNT, _MIN_ON_CALL_SHARE * filled_count)
 
 
 def _divide_budget(teams: Teams, budget: Budget, shares: np.ndarray) -> np.ndarray | None:
@@ -198,15 +203,29 @@ def plan_draw(
     late_sites: Collection[str] = (),
 ) -> DrawPlan | None:
     """Return the draw of a round at `time`. A timed round's batch must have no slots yet."""
-    teams = select_teams(federation, budget, late_sites)
-    if (plan := _plan_team_draw(teams, budget, time, is_timed, is_scheduled)) is None:
+    is_on_call = is_timed and is_on_call_day(federation, budget.day)
+    # A day's plan with blanks holds for all of its rounds, so it keeps the sites that are late now.
+    teams = select_teams(federation, budget, () if is_on_call else late_sites)
+    if not teams.federation.staffed_members:
+        return None
+    if not is_timed:
+        plan = _plan_manual_draw(teams, budget)
+    elif is_on_call:
+        plan = _plan_on_call_draw(teams, budget, time, is_scheduled)
+    elif is_scheduled and not is_anyone_working(teams.federation, time):
+        return None
+    else:
+        plan = _plan_filled_draw(fit_filled_batch(teams, budget), budget)
+    if plan is None:
         return None
     sites = {
         site.name: replace(slots, wait_seconds=_plan_wait(site, federation, plan.padding, time))
         for site in federation.staffed_members
-        if (slots := plan.sites.get(site.name))
+        if site.name not in late_sites and (slots := plan.sites.get(site.name))
     }
-    return plan._replace(sites=sites, pool_share=compute_pool_share(federation, sites))
+    share = compute_pool_share(federation, sites)
+    count = plan.pick_count * share / compute_pool_share(federation, plan.sites)
+    return plan._replace(sites=sites, pick_count=count, pool_share=share) if sites else None
 
 
 def _plan_wait(site: Member, federation: Federation, padding: Padding, time: int) -> int | None:
@@ -217,22 +236,16 @@ def _plan_wait(site: Member, federation: Federation, padding: Padding, time: int
     return site.max_wait_seconds
 
 
-def _plan_team_draw(
-    teams: Teams, budget: Budget, time: int, is_timed: bool, is_scheduled: bool
+def _plan_on_call_draw(
+    teams: Teams, budget: Budget, time: int, is_scheduled: bool
 ) -> DrawPlan | None:
-    if not (federation := teams.federation).staffed_members:
-        return None
-    if not is_timed:
-        return _plan_manual_draw(teams, budget)
-    if day_plan := find_on_call_plan(federation, budget.day):
-        times, period = list_common_rounds(federation, budget.day), federation.timing.round_seconds
-        remaining_times = times[times > time - period / 2]
-        if len(remaining_times) and remaining_times[0] <= time + period / 2:
-            return _plan_blank_draw(teams, budget, day_plan, len(remaining_times))
-        return None if is_scheduled else _plan_blank_draw(teams, budget, day_plan, len(times))
-    if is_scheduled and not is_anyone_working(federation, time):
-        return None
-    return _plan_filled_draw(fit_filled_batch(teams, budget), budget)
+    federation = teams.federation
+    times, period = list_common_rounds(federation, budget.day), federation.timing.round_seconds
+    day_plan = slot_plans.plan_on_call_day(federation, len(times))
+    remaining_times = times[times > time - period / 2]
+    if len(remaining_times) and remaining_times[0] <= time + period / 2:
+        return _plan_blank_draw(teams, budget, day_plan, len(remaining_times))
+    return None if is_scheduled else _plan_blank_draw(teams, budget, day_plan, len(times))
 
 
 @functools.lru_cache(maxsize=16)

@@ -82,6 +82,7 @@ def forecast_cadence(federation: Federation, start_time: int) -> Cadence:
     end_times = (
         [start_time, *(time for _, time in forecast)] if forecast else [start_time, end_time]
     )
+    day_count = max(day_count, len({batch.drawn_at // SECONDS_PER_DAY for batch in batches}))
     pick_count = sum(batch.pick_count for batch in batches)
     frame_count = sum(
         sum(site.slot_count for site in batch.sites.values())

@@ -86,11 +86,15 @@ def mark_pacing_sites(federation: Federation) -> np.ndarray:
 
 def count_affordable_optional_sites(federation: Federation) -> int:
     """Return for how many optional teams a day's budget has slots beside those of the others."""
-    margin = get_slot_noise(federation.privacy, has_fillers=True).compute_cutoff_margin()
-    pacing_count = len(federation.pacing_members) * (margin + _BATCH_SLOT_RANGE[1])
-    spare_count = max(
-        federation.daily_label_budget - pacing_count, federation.daily_label_budget / 2
-    )
+    budget, teams = federation.daily_label_budget, federation.pacing_members
+    has_fillers = not all(site.hourly_label_capacity and site.shifts for site in teams)
+    noise = get_slot_noise(federation.privacy, has_fillers)
+    if has_fillers:
+        margin: float = noise.compute_cutoff_margin()
+        spare_count = max(budget - len(teams) * (margin + _BATCH_SLOT_RANGE[1]), budget / 2)
+    else:
+        margin = noise.compute_day_margin(SECONDS_PER_DAY // federation.timing.round_seconds // 2)
+        spare_count = budget / 2
     return max(1, int(spare_count // (margin + _USUAL_OPTIONAL_SLOT_COUNT)))
 
 

@@ -34,6 +34,11 @@ def select_teams(federation: Federation, budget: Budget, late_sites: Collection[
     return Teams(_limit_budget(federation, budget, total - reserved_count), total)
 
 
+def select_pacing_teams(federation: Federation) -> Federation:
+    names = {site.name for site in federation.pacing_members}
+    return _remove_experts(federation, {site.name for site in federation.staffed_members} - names)
+
+
 def fit_filled_batch(teams: Teams, budget: Budget) -> Teams:
     """Shrink the batch until it fits beside what other slots of optional sites may cost today."""
     federation, min_count = teams.federation, teams.federation.daily_label_budget * _MIN_BATCH_SHARE
