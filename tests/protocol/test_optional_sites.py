@@ -20,6 +20,7 @@ from fedlabel.core.replies import summarize_reply
 from fedlabel.errors import InvalidInputError, UnavailableError
 from fedlabel.learning.settings import get_versions
 from fedlabel.operations.deployment import federation_edits
+from fedlabel.services.coordinator.driver import RoundDriver
 from fedlabel.services.site.rounds.state import open_site_log
 from fedlabel.tools.audit.replay import LogAuditor
 from fedlabel.tools.simulation.in_process import InProcessSite, derive_masking_key
@@ -347,6 +348,23 @@ async def test_new_class_and_new_site_do_not_need_an_absent_site():
     site.federation, alliance.intercept = None, None
     version = (await run_batch(alliance)).model_version
     assert (await site.models.get_lineage(version)).members == tuple("abcdefg")
+
+
+async def test_coordinator_whose_clock_is_ahead_omits_no_site_early():
+    alliance = create_optional_alliance()
+    await alliance.run_next_round()
+    alliance.driver = RoundDriver(
+        lambda: alliance.federation,
+        alliance.store,
+        alliance,
+        clock=lambda: alliance.time + SECONDS_PER_DAY,
+    )
+    alliance.cut_off("e")
+    task = await alliance.start_blocked_round()
+    await asyncio.sleep(0.5)
+    assert alliance.driver.waiting_reasons == {"e": "unreachable"}
+    alliance.intercept = None
+    assert (await asyncio.wait_for(task, 30)).absent_sites == ()
 
 
 async def test_site_with_a_wrong_clock_is_omitted():

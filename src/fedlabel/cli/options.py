@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import Any
 
 import click
+import msgspec
 
 from fedlabel.core.federation import MAX_SITE_COUNT, MIN_SITE_COUNT
 
@@ -65,10 +66,23 @@ def create_threshold_option(default: str) -> Callable[[Command], Command]:
     )
 
 
+def parse_bucket_option(url: str) -> str:
+    from fedlabel.storage.objects import parse_bucket_url  # It loads obstore.
+
+    parse_bucket_url(url)
+    return url.rstrip("/")
+
+
 def parse_names(text: str) -> tuple[str, ...]:
     return tuple(name.strip() for name in text.split(","))
 
 
+request_quota_option = click.option(
+    "--daily-request-quota",
+    type=int,
+    callback=lambda _, __, value: msgspec.UNSET if value is None else value,
+    help="Each site's packs a day for `queue add`. The default is 0, or 20 with manual rounds.",
+)
 feature_names_option = click.option(
     "--feature-names",
     type=parse_names,
@@ -103,7 +117,15 @@ def organization_option(command: Command) -> Command:
 image_directory_option = click.option(
     "--image-directory",
     type=INPUT_DIRECTORY,
-    help="The only directory from which the labeling page shows images.",
+    help="The only local directory from which the labeling page shows images.",
+)
+image_bucket_option = click.option(
+    "--image-bucket",
+    "image_buckets",
+    type=parse_bucket_option,
+    multiple=True,
+    metavar="s3://BUCKET/PREFIX",
+    help="The labeling page also shows the images below this URL. Repeatable.",
 )
 site_option = click.option(
     "--site", metavar="NAME", help="The site, if --directory is a local cluster."

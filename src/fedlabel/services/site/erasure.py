@@ -28,6 +28,7 @@ from fedlabel.services.site.labels.tombstones import (
     remove_erased_bodies,
     write_tombstones,
 )
+from fedlabel.services.site.queue.requests import delete_requests
 from fedlabel.services.web.concurrency import run_periodically
 from fedlabel.services.worker.client.erasure import PoolEraser
 from fedlabel.services.worker.erased_units import (
@@ -46,7 +47,6 @@ from fedlabel.storage.node.config import NodeConfig
 from fedlabel.storage.pool.frame_index import (
     EMPTY_INDEX,
     FrameHashes,
-    FrameIndex,
     hash_frames,
     join_hashes,
     merge_indexes,
@@ -256,8 +256,7 @@ class Eraser:
         version = await read_index_revision(self._store), len(units)
         if version != self._index_version:
             index = await read_frame_index(self._store)
-            is_erased = np.isin(index.units, units)
-            self._erased_index = FrameIndex(index.fingerprints[is_erased], index.units[is_erased])
+            self._erased_index = await asyncio.to_thread(index.select_units, units)
             self._index_version = version
         (_, unit_errors), index_errors = await asyncio.gather(
             self._pool.exchange_units(), self._pool.replicate_index(self._erased_index)
@@ -269,6 +268,7 @@ class Eraser:
         await add_index_part(self._store, index)
         await remove_held_out_rows(self._store, list(map(create_empty_frame, units)), index)
         await write_tombstones(self._store, units)
+        await delete_requests(self._store, units)
         await self._store.commit({}, {LAST_ERASURE_KEY: b""})
 
     async def _clean_workers(self, units: Sequence[int]) -> None:
@@ -278,9 +278,7 @@ class Eraser:
         await self._erase_records(units, frames)
         await remove_erased_bodies(self._store, units)
         requested = [unit for unit in units if not (await self.get_erasure(unit)).is_linked]
-        is_requested = np.isin(frames.ids.units, np.array(requested, np.uint64))
-        ids = FrameIndex(frames.ids.fingerprints[is_requested], frames.ids.units[is_requested])
-        frames = FrameHashes(ids)
+        frames = FrameHashes(frames.ids.select_units(np.array(requested, np.uint64)))
         has_links = await self._open_linked_erasures(requested, frames)
         await self._pool.rewrite_files(list(files), units)
         _check_workers(errors)

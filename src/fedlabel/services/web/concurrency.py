@@ -3,9 +3,8 @@
 import asyncio
 import contextlib
 import logging
-import ssl
 import time
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterable, Iterator
 from contextvars import Context
 from typing import Generic, NoReturn, TypeVar
 
@@ -13,8 +12,8 @@ from fedlabel.errors import FedlabelError
 from fedlabel.services.web.problems import RateLimitError
 
 T = TypeVar("T")
+R = TypeVar("R")
 
-HANDSHAKES_PER_SECOND = 200
 _BURST_SECONDS = 2
 
 logger = logging.getLogger(__name__)
@@ -42,29 +41,6 @@ class TokenBucket:
     def take_token(self) -> None:
         if not self.try_take_token():
             raise RateLimitError(f"more than {self._rate} {self._event_name} per second")
-
-
-class HandshakeLimiter:
-    """Refuses TLS handshakes before their key exchange, while too many arrive.
-
-    Clients that get no reply open further connections, whose handshakes delay the replies further.
-    """
-
-    def __init__(self) -> None:
-        self._bucket = TokenBucket(HANDSHAKES_PER_SECOND, "handshakes")
-        self._has_spare_time = True
-        """Each iteration of the event loop may exceed the rate by one handshake."""
-
-    def admit_handshake(self, *_: object) -> int | None:
-        """An `SSLContext.sni_callback`, which OpenSSL also calls without a server name."""
-        try:
-            self._bucket.take_token()
-        except RateLimitError:
-            if not self._has_spare_time:
-                return ssl.ALERT_DESCRIPTION_INTERNAL_ERROR
-            self._has_spare_time = False
-            asyncio.get_running_loop().call_soon(setattr, self, "_has_spare_time", True)
-        return None
 
 
 class CoalescedRead(Generic[T]):
@@ -117,6 +93,26 @@ class PriorityGate:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(timeout_seconds):
                     await self._is_idle.wait()
+
+
+async def map_concurrently(
+    function: Callable[[T], Awaitable[R]], items: Iterable[T], max_count: int
+) -> list[R]:
+    """Return the results in order. The first error cancels the other calls, and is raised."""
+    results: dict[int, R] = {}
+    indexed_items = enumerate(items)
+
+    async def run_calls() -> None:
+        for index, item in indexed_items:
+            results[index] = await function(item)
+
+    tasks = [asyncio.create_task(run_calls()) for _ in range(max_count)]
+    try:
+        await asyncio.gather(*tasks)
+    finally:
+        for task in tasks:
+            task.cancel()
+    return [results[index] for index in range(len(results))]
 
 
 def discard_result(future: asyncio.Future[T]) -> None:
