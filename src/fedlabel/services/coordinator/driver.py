@@ -125,14 +125,14 @@ class RoundDriver:
         """`preferred_servers` is the link's own table, which both coordinators keep equal."""
         self._preferred_servers = {} if preferred_servers is None else preferred_servers
         self.log = open_alliance_log(store)
-        self.omissions = OmissionPolicy(get_federation, clock)
+        self.omissions = OmissionPolicy(link, get_federation, clock)
         self._latest_state = CoalescedRead(self.log.refresh)
         self._refine_reasons = refine_reasons
         self._run_blocking = run_blocking
         self._reply_deadline = math.inf
         """The loop time at which the last exchange times out."""
         self._get_federation = get_federation
-        self._link = VersionRelay(link)
+        self._link = VersionRelay(self.omissions)
         self._abort_guard = AbortGuard(link, self.log, self.omissions.can_omit)
         self._store = store
         self._rounds = RoundRegistry(store)
