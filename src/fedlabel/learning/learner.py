@@ -36,6 +36,7 @@ from fedlabel.learning.model.embedding import Embedding
 from fedlabel.learning.model.encoder import create_encoder
 from fedlabel.learning.model.scorer import Scorer
 from fedlabel.learning.plugins import Factory, find_factory
+from fedlabel.learning.search_state import create_searches
 from fedlabel.learning.sections import join_columns, read_section, write_sections
 from fedlabel.learning.selection.public_model import PoolSummary
 from fedlabel.learning.selection.selector import Selector
@@ -59,7 +60,7 @@ MIN_POOL_COUNT = 500
 class DefaultLearner:
     """Implements `fedlabel.learning.interface.Learner`."""
 
-    version = 7
+    version = 8
 
     def __init__(self, settings: LearnerSettings) -> None:
         parameters = parse_hyperparameters(settings.options)
@@ -74,6 +75,7 @@ class DefaultLearner:
             fit = encoder_fitting.create_encoder_fit(self._settings.feature_count)
             components = create_components(fit.draft, np.arange(1, self._settings.class_count))
             current = write_sections(fit, fit.draft, components, create_schedule())
+            current |= write_sections(create_searches())
         fit = read_section(current, EncoderFit)
         if has_new_embedding := fit.is_pending and fit.notice_round_count == 0:
             current = current | self._install_embedding(current)
@@ -100,7 +102,7 @@ class DefaultLearner:
         is_waiting = schedule.remaining_step_count and schedule.is_multistep
         label_query = None
         if schedule.remaining_step_count:
-            label_query = self._optimizer.plan_query(schedule)
+            label_query = self._optimizer.plan_query(state, schedule)
             if read_section(state, Schedule).round_index != context.round_index:
                 label_query = self._discovery.extend_label_query(state, label_query)
         pick_query = None if is_waiting else self._selector.plan_query(state, context)
