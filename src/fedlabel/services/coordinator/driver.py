@@ -16,10 +16,9 @@ import msgspec
 from msgspec.structs import replace
 
 from fedlabel.core import codec
-from fedlabel.core.entries import Abort, Opening, Step, list_queries
+from fedlabel.core.entries import Abort, Opening, Step
 from fedlabel.core.federation import Federation
 from fedlabel.core.masks import open_sum
-from fedlabel.core.mechanisms.sums import SampleQuery
 from fedlabel.core.messages import (
     Proposal,
     Reply,
@@ -38,6 +37,7 @@ from fedlabel.errors import UnavailableError
 from fedlabel.learning import planner
 from fedlabel.learning.settings import get_versions
 from fedlabel.services.coordinator.abort_guard import AbortGuard
+from fedlabel.services.coordinator.abort_policy import AbortPolicy
 from fedlabel.services.coordinator.exchange import Exchange
 from fedlabel.services.coordinator.omissions import OmissionPolicy
 from fedlabel.services.coordinator.rounds import (
@@ -63,8 +63,6 @@ from fedlabel.storage.store.log import ReplicatedLog
 POLL_SECONDS = 0.2
 IDLE_POLL_SECONDS = 0.5
 DELIVERY_WAIT_SECONDS = 3.0
-_REJECTIONS = ("failed", "invalid_model", "invalid_plan", "invalid_reply", "invalid_sum")
-"""Statuses with which a site will never answer the pending step."""
 
 _logger = logging.getLogger(__name__)
 
@@ -134,6 +132,7 @@ class RoundDriver:
         self._get_federation = get_federation
         self._link = VersionRelay(self.omissions)
         self._abort_guard = AbortGuard(link, self.log, self.omissions.can_omit)
+        self._aborts = AbortPolicy(get_federation, store, self.log)
         self._store = store
         self._rounds = RoundRegistry(store)
         self._waiting_for: dict[str, str] = {}
@@ -316,7 +315,7 @@ class RoundDriver:
             if summary.is_abort_requested:
                 return None
             opening, exchange, replies = await self._prepare_round(stored, state)
-        elif await self._should_abort(summary, state):
+        elif await self._aborts.should_abort(summary, state, self._waiting_for):
             return abort
         else:
             last = last or await self.log.read_record(state.next_index - 1)
@@ -392,31 +391,6 @@ class RoundDriver:
             await self._monitor_round(stored, state, self._get_federation())
         return Proposal(codec.encode(planner.plan_abort(state))) if state.round else None
 
-    async def _should_abort(self, summary: RoundSummary, state: PublicState) -> bool:
-        """Training or an encoder fit is interrupted only for a site that can never answer."""
-        if state.round is None:
-            return False
-        dropped_sites, statuses = self._get_federation().dropped_sites, self._waiting_for.values()
-        if "restored" in statuses or not self._waiting_for.keys().isdisjoint(dropped_sites):
-            return True
-        if any(status in _REJECTIONS for status in statuses):
-            return summary.is_abort_requested or await self._is_round_of_other_release()
-        if not summary.is_abort_requested or state.round.has_label_step:
-            return False
-        return not await self._has_unconfirmed_sample(state)
-
-    async def _is_round_of_other_release(self) -> bool:
-        """After an upgrade, sites cannot reproduce a step that the former learner planned."""
-        item = await self._store.get(VERSIONS_KEY)
-        return item is None or codec.decode(item.value, Versions) != self._get_versions()
-
-    async def _has_unconfirmed_sample(self, state: PublicState) -> bool:
-        """An abort voids the sums of the last two steps, for which the units have paid."""
-        records = await self.log.list_retained_records(state.next_index - 2, state.next_index)
-        steps = [item.entry.action for item in records if isinstance(item.entry.action, Step)]
-        queries = [query for step in steps for query in list_queries(step.query)]
-        return any(isinstance(query, SampleQuery) for query in queries)
-
     def _get_versions(self) -> Versions:
         return get_versions(self._get_federation())
 
@@ -475,7 +449,9 @@ class RoundDriver:
         while True:
             await asyncio.sleep(POLL_SECONDS)
             with contextlib.suppress(UnavailableError):
-                if await self._should_abort(stored.current.summary, state):
+                if await self._aborts.should_abort(
+                    stored.current.summary, state, self._waiting_for
+                ):
                     return
                 if (
                     await self._rounds.get_current() != stored

@@ -136,15 +136,22 @@ class Exchange:
     async def _collect_attestations(
         self, site_name: str, request: SyncRequest, restore_id: bytes
     ) -> dict[str, Reply]:
-        """Ask the other members to sign the head of the log for a restored site."""
-        replies = {}
+        """Ask the other members to sign the head of the log for a restored site.
+
+        One signature suffices, so an optional site, which may hang, is asked only without one.
+        """
+        replies: dict[str, Reply] = {}
 
         async def request_attestation(name: str) -> None:
             with contextlib.suppress(UnavailableError):
                 replies[name] = await self.call_site(name, replace(request, restore_id=restore_id))
 
         names = set(self._site_names or self._state.get_federation().site_names) - {site_name}
-        await asyncio.gather(*map(request_attestation, sorted(names)))
+        members = file.members if (file := self._state.federation_file) else ()
+        optional_names = {site.name for site in members if site.is_optional}
+        for group in names - optional_names, names & optional_names:
+            if not any(reply.status == "ok" for reply in replies.values()):
+                await asyncio.gather(*map(request_attestation, sorted(group)))
         return replies
 
     def _list_clock_outliers(self) -> list[str]:

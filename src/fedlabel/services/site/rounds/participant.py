@@ -1,15 +1,12 @@
 """A site's side of the round protocol. A reply is sent only after its record is stored."""
 
 import asyncio
-import hmac
 import logging
 from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
-from typing import NoReturn
 
 from msgspec.structs import replace
 
-from fedlabel.core import codec
 from fedlabel.core.absences import validate_absences
 from fedlabel.core.accounting import compute_budgets
 from fedlabel.core.entries import Abort, Commit, Step, list_queries
@@ -26,7 +23,6 @@ from fedlabel.core.messages import (
 )
 from fedlabel.core.refusals import RefusalError, require
 from fedlabel.core.replies import (
-    compute_receipt,
     compute_restored_context,
     compute_sync_context,
     sign_reply,
@@ -49,6 +45,7 @@ from fedlabel.services.site.pending_classes import adopt_class_order, prepare_cl
 from fedlabel.services.site.rounds.entry_records import RecordBuilder, SiteIdentity
 from fedlabel.services.site.rounds.pool_sums import BlockingRunner
 from fedlabel.services.site.rounds.records import EntryRecord, SiteRecord, SnapshotRecord
+from fedlabel.services.site.rounds.regressions import RegressionDetector
 from fedlabel.services.site.rounds.reply_delay import (
     HoldBackoff,
 )
@@ -114,6 +111,7 @@ class Participant:
         self._clock = clock
         self._models = ModelRegistry(store)
         self._transfers = VersionTransferHandler(self.name, identity.get_key, self._models)
+        self._regressions = RegressionDetector(identity, get_federation, store, clock)
         self._backoff = HoldBackoff()
         self._lock = asyncio.Lock()
         self._last_refusal: str | None = None
@@ -241,7 +239,7 @@ class Participant:
         if state.restore or state.restore_id not in (b"", own_reply.restore_id):
             return replace(reply, status="restored")
         if index > state.public.next_index:
-            await self._refuse_regression(state, request, index)
+            await self._regressions.refuse_request(state, request, index)
         if index == state.public.next_index:
             state = await self._apply_proposal(state, proposal)
         is_head = proposal.digest == state.public.head_digest
@@ -307,13 +305,13 @@ class Participant:
         if proposals and proposals[0].entry.index == next_index:
             if len(actions) > 1 and not isinstance(actions[1], Abort):
                 # The sum was opened, so this site has answered the step and lost its record.
-                await self._refuse_regression(state, request, next_index + len(actions))
+                await self._regressions.refuse_request(state, request, next_index + len(actions))
             for proposal, later in zip(proposals, [*actions[1:], None], strict=True):
                 state = await self._apply_proposal(state, proposal, isinstance(later, Abort))
         if state.public.head_digest != request.head_digest:
             if snapshot is None:
                 return "behind"
-            await self._refuse_regression(state, request, snapshot.state.next_index)
+            await self._regressions.refuse_request(state, request, snapshot.state.next_index)
         if state.restore:
             record = await prepare_installation(
                 self._store, self.name, state, request, is_attested=True, now=self._clock()
@@ -321,33 +319,6 @@ class Participant:
             writes = create_departure_writes(self.name, record.public_state)
             return await self._append_record(state, record, writes)
         return state
-
-    async def _refuse_regression(
-        self, state: SiteState, request: Request, alliance_entry_count: int
-    ) -> NoReturn:
-        """Refuse `request`, and stop labeling too if it proves that this site has lost entries."""
-        entry_count = state.public.next_index
-        if self._has_later_receipt(state, request) and not await self._store.get(REGRESSION_KEY):
-            await self._store.commit({}, {REGRESSION_KEY: codec.encode(alliance_entry_count)})
-        raise RefusalError(
-            "diverged_log",
-            f"a store has regressed: this site has {entry_count} log entries, "
-            f"and the coordinator claims {alliance_entry_count}",
-        )
-
-    def _has_later_receipt(self, state: SiteState, request: Request) -> bool:
-        """Return whether `request` holds a reply that this site signed with a longer log."""
-        replies = [
-            item.replies[self.name] for item in request.proposals if self.name in item.replies
-        ]
-        return not state.restore and any(
-            hmac.compare_digest(reply.receipt, compute_receipt(reply, self._identity.get_key(file)))
-            for reply in replies
-            if reply.next_index > state.public.next_index
-            and not reply.time < state.installed_at <= self._clock()
-            for file in (self._get_federation(), state.public.federation)
-            if file and self.name in file.site_names
-        )
 
     async def _install_snapshot(
         self, state: SiteState, request: SyncRequest
@@ -381,7 +352,7 @@ class Participant:
         elif public.min_member_index <= own.next_index <= public.next_index == public.first_index:
             verify_upgrade(own, public, local)
         else:
-            await self._refuse_regression(state, request, public.next_index)
+            await self._regressions.refuse_request(state, request, public.next_index)
         await adopt_class_order(self._store, own, public, local)
         record = await prepare_installation(
             self._store, self.name, state, request, is_attested, self._clock()
