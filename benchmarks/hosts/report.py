@@ -1,7 +1,6 @@
 """Summarizes a run of `benchmarks.hosts.rounds`, and checks it against the five promises."""
 
 import asyncio
-import sys
 import time
 from collections import defaultdict
 from pathlib import Path
@@ -89,18 +88,15 @@ async def read_site(cluster, name, store):
         unit_sequences = {index: index for index in range(1, await pool.get_sequence() + 1)}
     unit_sequences.update(zip(units.tolist(), sequences.tolist(), strict=True))
     site.generations[-1].unit_sequences = unit_sequences
-    return name, site
+    return site
 
 
-async def read_evidence(cluster):
+async def read_evidence(cluster, evidence):
+    """It fills `evidence`, because `asyncio.run` would spend minutes on the `repr` of a result."""
     async with open_stores(cluster) as (alliance_store, stores):
-        sites = []
         for name, store in stores.items():
-            sites.append(await read_site(cluster, name, store))
-            print(f"Read {name}", file=sys.stderr, flush=True)
-        evidence = Evidence(dict(sites))
+            evidence.sites[name] = await read_site(cluster, name, store)
         await evidence.read_alliance_log(alliance_store)
-    return evidence
 
 
 def report_operations(history):
@@ -124,7 +120,9 @@ def check_history(directory, history_files):
     cluster = LocalCluster(directory)
     history = [event for path in history_files for event in events.read_history(path)]
     report_operations(history)
-    violations = check_promises(asyncio.run(read_evidence(cluster)), history)
+    asyncio.run(read_evidence(cluster, evidence := Evidence()))
+    print("The stores have been read, and the nodes may stop.", flush=True)
+    violations = check_promises(evidence, history)
     message_count = len(events.select_events(history, events.SentMessage))
     print(*violations, sep="\n")
     print(f"{len(violations)} violations in {len(history)} events and {message_count} sent vectors")

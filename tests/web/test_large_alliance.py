@@ -10,7 +10,13 @@ from tests.support.commands import run_command
 from tests.support.pages import check_layout, open_alliance_dashboard
 
 RUNNING_SITES = "site_0", "site_1"
-REQUIRED_COUNT = 10
+REQUIRED_COUNT = 20
+
+
+class PartialCluster(LocalCluster):
+    def start(self):
+        sites = None, *RUNNING_SITES
+        return super().start([name for name, item in self.configs.items() if item.site in sites])
 
 
 @pytest.fixture(scope="module")
@@ -20,13 +26,10 @@ def cluster(tmp_path_factory):
         SiteSpec(f"site_{index}", 1, 2, Member("", "") if index < REQUIRED_COUNT else optional)
         for index in range(100)
     ]
-    spec = ClusterSpec(("normal", "crack"), 8, sites, {"timing": TimingSettings(manual_rounds=True)})
-    cluster = LocalCluster.create(tmp_path_factory.mktemp("cluster"), spec)
-    cluster.configs = {
-        name: config
-        for name, config in cluster.configs.items()
-        if config.site in (None, *RUNNING_SITES)
-    }
+    spec = ClusterSpec(
+        ("normal", "crack"), 8, sites, {"timing": TimingSettings(manual_rounds=True)}
+    )
+    cluster = PartialCluster.create(tmp_path_factory.mktemp("cluster"), spec)
     with cluster, cluster.create_coordinator_client() as coordinator:
         wait_until(lambda: coordinator.get_status()["site_counts"].get("ok") == 2)
         yield cluster

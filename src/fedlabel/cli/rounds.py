@@ -7,6 +7,7 @@ import click
 from fedlabel.cli.connection import client_options
 from fedlabel.cli.output import format_table, print_progress, print_result
 from fedlabel.client import Client, JsonObject
+from fedlabel.services.web.stalls import format_site_names
 
 _coordinator_options = client_options(is_coordinator=True)
 
@@ -14,7 +15,7 @@ _coordinator_options = client_options(is_coordinator=True)
 def format_rounds(summaries: list[JsonObject]) -> str:
     fields = ("round_index", "state", "finished_at", "model_version")
     rows = [
-        (*(summary[field] for field in fields), ", ".join(summary["waiting_for"]) or None)
+        (*(summary[field] for field in fields), format_site_names(summary["waiting_for"]) or None)
         for summary in summaries
     ]
     return format_table([("ROUND", "STATE", "ENDED", "VERSION", "WAITING FOR"), *rows])
@@ -41,7 +42,7 @@ def start_round(client: Client, wait: bool, timeout_seconds: int) -> None:
     """Start a round now, or as soon as the scheduled round in progress has ended."""
     summary = client.start_round()
     if wait:
-        absent_sites = ", ".join(summary["waiting_for"])
+        absent_sites = format_site_names(summary["waiting_for"])
         activity = f"waiting for {absent_sites}" if absent_sites else "running"
         print_progress(f"Round {summary['round_index']} is {activity}.")
         summary = client.wait_for_round(summary["round_index"], timeout_seconds)

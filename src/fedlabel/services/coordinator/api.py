@@ -25,6 +25,7 @@ from fedlabel.services.coordinator.driver import RoundDriver
 from fedlabel.services.coordinator.links import WebSocketSiteLink
 from fedlabel.services.coordinator.rounds import RoundRegistry, RoundSummary
 from fedlabel.services.coordinator.scheduler import Scheduler
+from fedlabel.services.coordinator.site_states import add_states, count_states
 from fedlabel.services.protocol.models import ModelRegistry
 from fedlabel.services.web.documents import (
     ModelVersion,
@@ -149,6 +150,7 @@ class CoordinatorApi:
             for name in dict.fromkeys([*federation.site_names, *status.leaving_sites, *reasons])
         ]
         absent_names = set(federation.suspended_sites) - {*status.leaving_sites, *reasons}
+        sites = add_states(sites, status.versions, absent_names)
         required = [site for site in sites if site.name not in absent_names]
         warnings = [
             *list_warnings(required, status.is_federation_pending, status.leaving_sites),
@@ -169,6 +171,7 @@ class CoordinatorApi:
             or bool(status.leaving_sites)
             or not status.log_length,
             sites=sites,
+            site_counts=count_states(sites),
             rounds=rounds.items,
             models=[summarize_model(lineage) for lineage in lineages],
             nodes=nodes,

@@ -22,7 +22,10 @@ from fedlabel.services.web.metrics import (
 from fedlabel.services.web.model_list import ModelSummary
 from fedlabel.services.web.node_health import NodeHealth
 from fedlabel.services.web.outlook import Outlook
-from fedlabel.services.web.stalls import list_stall_warnings, select_stalls
+from fedlabel.services.web.stalls import format_site_names, list_stall_warnings, select_stalls
+
+SiteState = Literal["blocking", "disconnected", "incompatible", "absent", "late", "suspended", "ok"]
+"""In the order of urgency."""
 
 _ABORT_NOTE = "No model was published, because the round was aborted."
 
@@ -79,6 +82,7 @@ class MemberStatus(msgspec.Struct, frozen=True):
     wait_ends_at: datetime | None = None
     absence_reason: str | None = None
     is_late: bool = False
+    state: SiteState = "ok"
 
 
 class CoordinatorStatus(msgspec.Struct, frozen=True):
@@ -90,6 +94,7 @@ class CoordinatorStatus(msgspec.Struct, frozen=True):
     budget: Budget
     is_federation_pending: bool
     sites: list[MemberStatus]
+    site_counts: dict[SiteState, int]
     rounds: list[Round]
     models: list[ModelSummary]
     nodes: list[NodeHealth]
@@ -112,7 +117,7 @@ def list_warnings(
         for site in sites
         if site.is_connected and site.absence_reason not in (None, "unreachable", "pending")
     )
-    if text := ", ".join(causes):
+    if text := format_site_names(list(causes)):
         yield (
             f"Connected, but left out of rounds: {text}. Each rejoins by itself once its operator "
             'has followed "A round is waiting" in the runbook.'
@@ -120,8 +125,9 @@ def list_warnings(
     present = (site for site in sites if not site.absence_reason and site.name not in reasons)
     if names := [site.name for site in present if not site.is_connected]:
         yield (
-            f"Not connected: {', '.join(names)}. The next round will wait, and labeling continues. "
-            "Ask the operator there to check the site servers and their outbound connection."
+            f"Not connected: {format_site_names(names)}. The next round will wait, and labeling "
+            "continues. Ask the operator there to check the site servers and their outbound "
+            "connection."
         )
     if is_federation_pending:
         yield (
@@ -130,8 +136,8 @@ def list_warnings(
         )
     if leaving_sites:
         yield (
-            f"Leaving: {', '.join(leaving_sites)}. Rounds need these sites until the next model "
-            "has been published. Keep them running and labeling until this warning has gone."
+            f"Leaving: {format_site_names(leaving_sites)}. Rounds need these sites until the next "
+            "model has been published. Keep them running and labeling until this warning has gone."
         )
 
 
@@ -147,7 +153,7 @@ def list_version_warnings(versions: Versions, sites: list[MemberStatus]) -> Iter
     if names := [name for name in known if known[name] != newest]:
         yield (
             f"Behind version {newest.software} (protocol {newest.protocol}, learner "
-            f"{newest.learner}): {', '.join(names)}. Rounds wait until these are upgraded. "
+            f"{newest.learner}): {format_site_names(names)}. Rounds wait until these are upgraded. "
             "Labeling and uploads continue."
         )
 

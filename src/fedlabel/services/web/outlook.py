@@ -18,6 +18,7 @@ from fedlabel.learning.cadence import forecast_batches
 from fedlabel.learning.selection.selector import has_counted_admission, is_pool_used_up
 from fedlabel.services.protocol.batch_status import is_batch_late
 from fedlabel.services.web.documents import Schedule
+from fedlabel.services.web.stalls import format_site_names
 
 _SEARCH_DAYS = 8
 _CLOSED_NOTE = f"The sites' calendars allow no new frames within {_SEARCH_DAYS} days."
@@ -162,7 +163,7 @@ async def describe_outlook(
     if set(stalls.values()) == {"unapproved_federation"}:
         halt = "Rounds are waiting until all members have installed the same federation file."
     elif stalls:
-        halt = f"Rounds are waiting for {', '.join(stalls)}. The dashboard has the remedy."
+        halt = f"Rounds are waiting for {format_site_names(stalls)}. The dashboard has the remedy."
     elif schedule.is_paused:
         halt = "Rounds are paused. The alliance's operator can run `fedlabel rounds resume`."
     if halt:
