@@ -6,9 +6,13 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from fedlabel.learning.model.classifier import Classifier
-from fedlabel.learning.model.defect_search import compute_defect_scores, create_neighbour_scorer
+from fedlabel.learning.model.defect_search import (
+    Example,
+    compute_defect_scores,
+    create_neighbour_scorer,
+)
 from fedlabel.learning.model.embedding import Embedding
-from fedlabel.learning.model.encoder import create_encoder
+from fedlabel.learning.model.encoder import Encoder, create_encoder
 from fedlabel.storage.pool.cache import EncodedCache
 from fedlabel.storage.pool.defect_ranking import bound_shard_units, rank_shard_frames
 from fedlabel.storage.pool.encoding import quantize_frames
@@ -75,3 +79,21 @@ def test_candidates_include_the_best_units_in_view(is_cached, spread, max_count)
         for some in (units, None)
     )
     assert found == expected and len(units) <= max_count
+
+
+@pytest.mark.parametrize("feature_count", [1, 8, 200])
+def test_estimated_distances_find_the_nearest_frames_despite_whitening(feature_count):
+    generator, pool = np.random.default_rng(0), MemoryPool(feature_count)
+    deviations, size = 0.3 / np.arange(1, feature_count + 1), min(feature_count, 127)
+    axes = np.linalg.qr(generator.standard_normal((feature_count, feature_count)))[0]
+    features = np.float32(generator.standard_normal((50_000, feature_count)) * deviations @ axes.T)
+    pool.ingest(create_batch(features[5:], list(map(str, range(5, len(features))))))
+    zeros, projection = np.zeros(feature_count, np.float32), axes / deviations / size**0.5
+    encoder = Encoder(zeros, zeros + 1, np.float32(projection[:, :size]), zeros[:size] + 0.01)
+    for query in features[:5]:
+        arguments = pool.segments, PoolView(1, 1), Example(encoder, query)
+        units = bound_shard_units(*arguments, 50, lambda *_: None).units
+        found = [int(frame.frame_id) for frame in rank_shard_frames(*arguments, units, 10)]
+        distances = np.linalg.norm(features[5:].astype(float) - query, axis=1)
+        assert distances[np.subtract(found, 5)].tolist() == np.sort(distances)[:10].tolist()
+        assert len(units) < 60

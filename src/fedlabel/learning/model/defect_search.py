@@ -1,5 +1,7 @@
 """Linear scorers with which a scan shortlists the frames that a classifier finds defective."""
 
+from typing import NamedTuple
+
 import msgspec
 import numpy as np
 
@@ -15,9 +17,21 @@ _RIDGE = 1e-3
 _NEIGHBOURHOOD_COUNT = 32
 
 
-def compute_defect_scores(classifier: Classifier, features: np.ndarray) -> np.ndarray:
-    """Return the log odds of any defect. Unlike probabilities, they never saturate."""
-    logits = compute_logits(classifier, features).astype(np.float64)
+class Example(NamedTuple):
+    """The raw features of a frame whose neighbours are searched, and the workers' encoder."""
+
+    encoder: Encoder
+    features: np.ndarray
+
+
+SearchTarget = Classifier | Example
+
+
+def compute_defect_scores(target: SearchTarget, features: np.ndarray) -> np.ndarray:
+    """Return the log odds of any defect, which never saturate, or else the negative distances."""
+    if isinstance(target, Example):
+        return -compute_distances(target.encoder, features, target.features)
+    logits = compute_logits(target, features).astype(np.float64)
     maxima = logits.max(axis=1)
     return np.asarray(maxima + np.log(np.exp(logits - maxima[:, None]).sum(axis=1)))
 

@@ -4,7 +4,7 @@ import msgspec
 import numpy as np
 
 from fedlabel.core.mechanisms.sums import Tails
-from fedlabel.learning.model.classifier import Classifier
+from fedlabel.learning.model.defect_search import SearchTarget
 from fedlabel.storage.pool.interface import PoolView, SampleRequest, ScanRequest
 from fedlabel.storage.pool.lookup import Probe
 
@@ -46,14 +46,14 @@ class UnitHashesQuery(msgspec.Struct, frozen=True, tag="unit_hashes"):
 
 class DefectQuery(msgspec.Struct, frozen=True, tag="defects"):
     view: PoolView
-    classifier: Classifier
+    target: SearchTarget
     units: np.ndarray
     limit: int
 
 
 class DefectBoundsQuery(msgspec.Struct, frozen=True, tag="defect_bounds"):
     view: PoolView
-    classifier: Classifier
+    target: SearchTarget
     limit: int
 
 

@@ -13,7 +13,7 @@ from fedlabel.storage.node.cache import prepare_cache_directory
 
 Function = TypeVar("Function", bound=Callable[..., Any])
 
-_INLINED_MODULES = "compiler", "hashing", "quantization", "simd"
+_INLINED_MODULES = "compiler", "hashing", "quantization", "score_bounds", "simd"
 _IN_TREE_CACHE = Path(__file__).with_name("__pycache__")
 
 if not (os.environ.get("NUMBA_CACHE_DIR") or os.access(_IN_TREE_CACHE, os.W_OK)):

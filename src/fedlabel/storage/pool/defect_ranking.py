@@ -1,13 +1,14 @@
-"""Finds the units of a shard that a published classifier suspects most."""
+"""Finds the units of a shard that a classifier suspects most, or nearest to an example."""
 
+import functools
 from collections.abc import Callable, Iterator, Sequence
 
 import msgspec
 import numpy as np
 
-from fedlabel.learning.model.classifier import Classifier
-from fedlabel.learning.model.defect_search import compute_defect_scores
+from fedlabel.learning.model.defect_search import Example, SearchTarget, compute_defect_scores
 from fedlabel.learning.model.encoder import Encoder, create_encoder
+from fedlabel.storage.pool.distances import compile_example, estimate_scores
 from fedlabel.storage.pool.encoding import quantize_frames
 from fedlabel.storage.pool.interface import Frame, PoolView
 from fedlabel.storage.pool.quantization import QuantizedFrames
@@ -78,7 +79,7 @@ def iterate_chunks(
 def _rank_rows(
     segments: Sequence[Segment],
     view: PoolView,
-    classifier: Classifier,
+    target: SearchTarget,
     units: np.ndarray | None,
     limit: int,
     on_chunk: Callable[[], None],
@@ -89,7 +90,7 @@ def _rank_rows(
             on_chunk()
             chunk = np.empty(len(rows), _SCORED_ROW)
             chunk["unit"], chunk["segment"], chunk["row"] = row_units, index, rows
-            chunk["score"] = compute_defect_scores(classifier, features)
+            chunk["score"] = compute_defect_scores(target, features)
             if len(best) == limit:
                 chunk = chunk[~(chunk["score"] < best["score"][-1])]
             best = np.concatenate([best, chunk])
@@ -100,12 +101,12 @@ def _rank_rows(
 def rank_shard_frames(
     segments: Sequence[Segment],
     view: PoolView,
-    classifier: Classifier,
+    target: SearchTarget,
     units: np.ndarray | None,
     limit: int,
 ) -> list[Frame]:
     """Return the most defective frame of the `limit` best of the sorted `units`, or of all."""
-    best = _rank_rows(segments, view, classifier, units, limit, lambda: None)
+    best = _rank_rows(segments, view, target, units, limit, lambda: None)
     return [segments[index].get_frame(row) for _, _, index, row in best.tolist()]
 
 
@@ -128,27 +129,32 @@ def _iterate_quantized(
 def bound_shard_units(
     segments: Sequence[Segment],
     view: PoolView,
-    classifier: Classifier,
+    target: SearchTarget,
     limit: int,
     find_frames: FrameFinder,
     on_chunk: Callable[[], None] = lambda: None,
 ) -> UnitBounds:
     """Examine every frame in `view`, and return a superset of the `limit` best units.
 
+    For an `Example`, they are the best by an estimate.
     `on_chunk` runs before each chunk is scored. It may block to pause the search, or raise.
     """
 
     def score_exactly(units: np.ndarray | None) -> UnitBounds:
-        best = _rank_rows(segments, view, classifier, units, limit, on_chunk)
+        best = _rank_rows(segments, view, target, units, limit, on_chunk)
         return UnitBounds(best["unit"].copy(), np.column_stack([best["score"]] * 2))
 
-    if (linear := compile_classifier(classifier)) is None:
+    if isinstance(target, Example):
+        encoder, bound = target.encoder, functools.partial(estimate_scores, compile_example(target))
+    elif linear := compile_classifier(target):
+        encoder, bound = create_encoder(target.embedding), functools.partial(bound_scores, linear)
+    else:
         return score_exactly(None)
-    encoder, parts, min_score = create_encoder(classifier.embedding), [UnitBounds()], -np.inf
+    parts, min_score = [UnitBounds()], -np.inf
     for segment in filter(lambda segment: segment.intersects_view(view), segments):
         for start, frames in _iterate_quantized(segment, encoder, find_frames):
             on_chunk()
-            rows, bounds = bound_scores(linear, frames, min_score)
+            rows, bounds = bound(frames, min_score)
             rows = (start + rows[rows < segment.row_count - start]).astype(
                 segment.run_offsets.dtype
             )
@@ -165,10 +171,10 @@ def bound_shard_units(
     return merge_bounds(parts, limit)
 
 
-def rank_frames(frames: Sequence[Frame], classifier: Classifier, limit: int) -> list[Frame]:
+def rank_frames(frames: Sequence[Frame], target: SearchTarget, limit: int) -> list[Frame]:
     """Merge results of `rank_shard_frames`."""
     if not frames:
         return []
     units = np.array([frame.unit for frame in frames], np.uint64)
-    scores = compute_defect_scores(classifier, np.stack([frame.features for frame in frames]))
+    scores = compute_defect_scores(target, np.stack([frame.features for frame in frames]))
     return [frames[index] for index in _select_best_rows(units, scores, limit)]

@@ -50,7 +50,7 @@ def compile_classifier(classifier: Classifier) -> LinearClassifier | None:
 
 
 @inline_function
-def _decode_block(codes: np.ndarray, columns: np.ndarray, squared_norms: np.ndarray) -> None:
+def decode_block(codes: np.ndarray, columns: np.ndarray, squared_norms: np.ndarray) -> None:
     for quad in range(len(codes)):
         for byte in range(4):
             for lane in range(BLOCK_ROWS):
@@ -65,7 +65,7 @@ def _decode_block(codes: np.ndarray, columns: np.ndarray, squared_norms: np.ndar
 
 
 @inline_function
-def _multiply_block(weights: np.ndarray, columns: np.ndarray, products: np.ndarray) -> None:
+def multiply_block(weights: np.ndarray, columns: np.ndarray, products: np.ndarray) -> None:
     for component in range(len(weights)):
         for lane in range(0, BLOCK_ROWS, LANE_COUNT):
             total = simd.broadcast_scalar(np.float32(0))
@@ -107,8 +107,8 @@ def _bound_blocks(
     rows, count = np.empty(len(codes) * BLOCK_ROWS, np.int64), 0
     bounds, min_logit = np.empty((len(rows), 2)), min_score - np.log(len(biases))
     for block in range(len(codes)):
-        _decode_block(codes[block], columns, errors)
-        _multiply_block(weights, columns, logits)
+        decode_block(codes[block], columns, errors)
+        multiply_block(weights, columns, logits)
         for lane in range(BLOCK_ROWS):
             scale, last = factors[block, 0, lane], factors[block, 1, lane]
             excess = scale * scale * errors[lane] + last * last - np.float32(1)

@@ -9,8 +9,9 @@ import msgspec
 import numpy as np
 
 from fedlabel.errors import UnavailableError
-from fedlabel.learning.model.classifier import Classifier, predict_probabilities
+from fedlabel.learning.model.classifier import predict_probabilities
 from fedlabel.learning.model.decisions import compute_defect_probabilities, predict_classes
+from fedlabel.learning.model.defect_search import SearchTarget
 from fedlabel.learning.model.encoder import Encoder
 from fedlabel.learning.settings import get_learner
 from fedlabel.services.site.api.models import Threshold, fit_current_site_model, get_local_version
@@ -84,12 +85,12 @@ async def get_current_encoder(services: SiteServices) -> Encoder:
 
 
 async def search_pool(
-    services: SiteServices, classifier: Classifier, limit: int, deadline: float
+    services: SiteServices, target: SearchTarget, limit: int, deadline: float
 ) -> tuple[list[Frame], float]:
     """Return the best frame of each of the `limit` best units, and the search's coverage."""
     encoder = await get_current_encoder(services)
     async with services.model_lock:
-        frames, coverage = await services.pool.find_defects(encoder, classifier, limit, deadline)
+        frames, coverage = await services.pool.find_defects(encoder, target, limit, deadline)
     if not coverage and not frames:
         raise UnavailableError("no worker of this site answers; start the workers")
     return frames, coverage

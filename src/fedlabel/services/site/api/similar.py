@@ -7,7 +7,7 @@ import msgspec
 import numpy as np
 
 from fedlabel.errors import InvalidInputError, NotFoundError
-from fedlabel.learning.model.defect_search import compute_distances, create_similarity_classifier
+from fedlabel.learning.model.defect_search import Example, compute_distances
 from fedlabel.services.predictions import read_table
 from fedlabel.services.site.api import defects
 from fedlabel.services.site.api.exports import check_extractor, get_public_metadata
@@ -100,17 +100,16 @@ class SimilarApi(SiteApi):
         services = self._services
         encoder = await defects.get_current_encoder(services)
         index = int(compute_distances(encoder, examples, encoder.centers).argmax())
-        classifier = create_similarity_classifier(encoder, examples[index])
+        example = Example(encoder, examples[index])
         limit = max(_CANDIDATES_PER_RESULT * top, defects.MIN_SEARCHED_COUNT)
-        frames, coverage = await defects.search_pool(services, classifier, limit, deadline)
-        frames = [frame for frame in frames if frame.unit != excluded_unit]
+        frames, coverage = await defects.search_pool(services, example, limit, deadline)
+        frames = [frame for frame in frames if frame.unit != excluded_unit][:top]
         features = np.reshape([frame.features for frame in frames], (-1, encoder.feature_count))
         distances = await asyncio.to_thread(compute_distances, encoder, features, examples[index])
-        rows = np.argsort(distances, kind="stable")[:top].tolist()
-        answers = await defects.read_answers(services, [frames[row] for row in rows])
+        answers = await defects.read_answers(services, frames)
         items = [
-            SimilarGroup(frames[row].group_id, frames[row].frame_id, float(distances[row]), *answer)
-            for row, answer in zip(rows, answers, strict=True)
+            SimilarGroup(frame.group_id, frame.frame_id, distance, *answer)
+            for frame, distance, answer in zip(frames, distances.tolist(), answers, strict=True)
         ]
         warnings = defects.list_coverage_warnings(coverage)
         return SimilarList(items, None, frame_ids[index], coverage, warnings)

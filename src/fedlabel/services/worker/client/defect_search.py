@@ -13,7 +13,13 @@ import numpy as np
 
 from fedlabel.core.mechanisms.sums import Tails
 from fedlabel.learning.model.classifier import Classifier
-from fedlabel.learning.model.defect_search import create_neighbour_scorer, fit_component_scorer
+from fedlabel.learning.model.defect_search import (
+    Example,
+    SearchTarget,
+    create_neighbour_scorer,
+    create_similarity_classifier,
+    fit_component_scorer,
+)
 from fedlabel.learning.model.encoder import Encoder
 from fedlabel.learning.model.scorer import Scorer
 from fedlabel.services.worker.client.reads import MAX_REPLY_MARGIN_SECONDS, ShardRead, ShardReader
@@ -94,7 +100,7 @@ async def search_defects(
     pool: Pool,
     reader: ShardReader,
     encoder: Encoder,
-    classifier: Classifier,
+    target: SearchTarget,
     limit: int,
     deadline: float,
 ) -> tuple[list[Frame], float]:
@@ -102,7 +108,7 @@ async def search_defects(
     manifest = await reader.manifests.read()
     view = PoolView(max(1, manifest.min_sequence), manifest.sequence)
     shard_count, timeout_seconds = manifest.shard_count, deadline - time.monotonic()
-    queries = dict.fromkeys(range(shard_count), DefectBoundsQuery(view, classifier, limit))
+    queries = dict.fromkeys(range(shard_count), DefectBoundsQuery(view, target, limit))
     search = ShardRead(shard_count, queries, UnitBounds, timeout_seconds, is_long_running=True)
     parts = await reader.read_shards(manifest, search)
     searched_shards = set(search.results)
@@ -110,7 +116,7 @@ async def search_defects(
     async def rank_units(units: np.ndarray) -> list[Frame]:
         shards = get_shards(units, shard_count)
         queries = {
-            index: DefectQuery(view, classifier, units[shards == index], limit)
+            index: DefectQuery(view, target, units[shards == index], limit)
             for index in np.unique(shards).tolist()
         }
         read = ShardRead(shard_count, queries, list[Frame], is_long_running=True)
@@ -122,7 +128,10 @@ async def search_defects(
     coverage = len(searched_shards) / shard_count
     if coverage < 1 and time.monotonic() >= deadline - MAX_REPLY_MARGIN_SECONDS:
         frame_count = max(1, manifest.count_frames())
+        classifier = (
+            create_similarity_classifier(*target) if isinstance(target, Example) else target
+        )
         frames += await search_shortlists(
             pool, rank_units, view, frame_count, encoder, classifier, limit
         )
-    return await asyncio.to_thread(rank_frames, frames, classifier, limit), coverage
+    return await asyncio.to_thread(rank_frames, frames, target, limit), coverage

@@ -10,7 +10,7 @@ from typing import TypeVar
 import numpy as np
 from msgspec.structs import replace
 
-from fedlabel.learning.model.classifier import Classifier
+from fedlabel.learning.model.defect_search import SearchTarget
 from fedlabel.learning.model.encoder import Encoder
 from fedlabel.services.worker.client.defect_search import search_defects
 from fedlabel.services.worker.client.erasure import PoolEraser
@@ -154,9 +154,9 @@ class WorkerPool:
         return await self._read_frames(UnitFramesQuery(units)) if len(units) else []
 
     async def find_defects(
-        self, encoder: Encoder, classifier: Classifier, limit: int, deadline: float
+        self, encoder: Encoder, target: SearchTarget, limit: int, deadline: float
     ) -> tuple[list[Frame], float]:
-        return await search_defects(self, self._reader, encoder, classifier, limit, deadline)
+        return await search_defects(self, self._reader, encoder, target, limit, deadline)
 
     async def run_maintenance(
         self, verify_store: Callable[[], Awaitable[None]] | None = None

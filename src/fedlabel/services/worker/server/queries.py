@@ -59,10 +59,10 @@ def _query_segments(
             return score_shard_units(segments, request, on_chunk)
         case messages.FindQuery(frame_ids):
             return find_frames(segments, frame_ids)
-        case messages.DefectBoundsQuery(view, classifier, limit):
-            return bound_shard_units(segments, view, classifier, limit, cache.find_frames, on_chunk)
-        case messages.DefectQuery(view, classifier, shortlist, limit):
-            return rank_shard_frames(segments, view, classifier, shortlist, limit)
+        case messages.DefectBoundsQuery(view, target, limit):
+            return bound_shard_units(segments, view, target, limit, cache.find_frames, on_chunk)
+        case messages.DefectQuery(view, target, shortlist, limit):
+            return rank_shard_frames(segments, view, target, shortlist, limit)
         case messages.UnitFramesQuery(units):
             return list_unit_frames(segments, units)
         case messages.UnitHashesQuery(units):
