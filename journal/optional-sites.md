@@ -30,3 +30,16 @@ unequal sites and outages, AP was 0.07. A bounded wait, P1 as worded and hiding 
 - **P2.** A backlog is at most `min(slots, allowance)` claims a day, which each new budget period reserves before any draw.
 - **The cutoff at a late team.** No slack separates its turns from the label cutoff. So there, ε needs the plain condition that each frame is answered within `frame_seconds`.
   Pausing its claims before each tick would restore the slack, at a third of its time.
+
+## What the review found
+
+- **A forged file could shrink any roster, also with all sites required.** A site accepts a file that removes it without installing it, and my first version read the
+  waits from that file. A coordinator could thus "remove" three sites, declare the other six optional, and open the sum of three. While any site is leaving, the
+  last roster's declarations now hold too.
+- **The coordinator's own clock decided when a wait had passed.** A day ahead, it aborted training rounds at once. It now follows the required sites' clocks.
+- **One late site turned a day on call into fillers,** because the mode followed from the remaining teams. It now follows from the required teams alone.
+
+## Wrong guesses
+
+- I first gave the remaining sites the whole budget. An absent site's backlog then left them too little for that plan, and no batch would ever have been drawn.
+  Allowances also went by each site's shortfall, which can leave a required site below its slots. They now rise together to one level.

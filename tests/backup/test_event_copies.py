@@ -9,7 +9,7 @@ import pytest
 from fedlabel.errors import UnavailableError
 from fedlabel.services.worker.event_copy import EventDatabase
 from fedlabel.storage.node.config import Role
-from tests.support.api import queue_frames
+from tests.support.api import finish_queue, queue_frames
 from tests.support.cluster import wait_until
 from tests.support.sites import OperatedSite, find_files
 
@@ -19,14 +19,19 @@ def list_labels(site):
     return {item["frame_id"]: [item[name] for name in fields] for item in site.client.list_labels()}
 
 
-def test_loss_of_the_store_loses_no_label_and_repeats_no_frame(running_cluster, tmp_path):
-    site, backup = OperatedSite(running_cluster, "site_0", tmp_path), tmp_path / "backup"
+@pytest.mark.parametrize(("name", "has_backup"), [("site_0", True), ("site_2", False)])
+def test_loss_of_the_store_loses_no_label_and_repeats_no_frame(
+    running_cluster, tmp_path, name, has_backup
+):
+    site, backup = OperatedSite(running_cluster, name, tmp_path), tmp_path / "backup"
     site.client.upload_frames(site.write_frames(0))
     site.run_command("backup", backup)
     groups = site.run_until_labeled(0) | site.run_until_labeled(0)
     site.client.import_labels(site.write_frames(1, row_count=400, label="normal"), confirm=True)
     site.run_command("labels", "correct", "cold_cell", "--group-id", "1-0")
     site.client.start_erasure(group_id="1-1")
+    wait_until(lambda: "erasure" in str(list(site.client.iterate_events())))
+    security_events = list(site.client.iterate_events())
     queue_frames(running_cluster, site.name, ["answered", "open"])
     expert = running_cluster.create_site_client(site.name, 0)
     expected, first = list_labels(site), expert.claim_assignment()
@@ -35,15 +40,20 @@ def test_loss_of_the_store_loses_no_label_and_repeats_no_frame(running_cluster, 
     second = expert.claim_assignment()
 
     site.erase_nodes(Role.SITE_STORE)
-    site.run_command("restore", backup, "--workers-intact")
+    site.run_command("restore", backup if has_backup else "--without-backup", "--workers-intact")
     running_cluster.start()
     wait_until(lambda: not site.client.get_status()["protocol"]["is_restored"])
     assert len(expected) == len(groups) + 400
     assert list_labels(site) == expected
+    assert list(site.client.iterate_events())[: len(security_events)] == security_events
     states = {item["assignment_id"]: item["state"] for item in site.client.list_assignments()}
     assert states[second["assignment_id"]] == "cancelled"
     assert groups.isdisjoint(site.run_until_labeled(0) | site.run_until_labeled(0))
-    assert all(list_labels(site)[frame_id][2] for frame_id in expected)
+    for other in running_cluster.federation.site_names:  # A version waits for every site's queue.
+        finish_queue(running_cluster, other)
+    assert running_cluster.create_coordinator_client().run_round()["model_version"]
+    labels = list_labels(site)
+    assert [frame_id for frame_id in expected if not labels[frame_id][2]] == []
     assert site.run_command("audit")["violations"] == []
 
 

@@ -242,10 +242,13 @@ def add_site(file: Path, member_file: Path) -> None:
 )
 def remove_site(file: Path, name: str, evict: bool, already_removed: bool) -> None:
     """Remove a site from FILE. It leaves after one last round that trains on its labels."""
+    previous = read_federation(file)
     settings = federation_edits.remove_member(
-        read_federation(file), name, is_evicted=evict, was_removed=already_removed
+        previous, name, is_evicted=evict, was_removed=already_removed
     )
     exposure = (_EVICTION_EXPOSURE if evict else _LEAVE_EXPOSURE).format(name=name)
+    if not evict and previous.get_member(name).is_optional:
+        exposure += " If it is absent, it gets no last round, and its new labels enter no model."
     _save_federation(file, settings, exposure)
 
 

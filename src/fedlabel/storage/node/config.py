@@ -81,6 +81,9 @@ class InitialToken(_Config, frozen=True, omit_defaults=True):
     token_hash: str
     expires_at: float | None = None
     """In Unix time."""
+    subject: str | None = None
+    """For a session of single sign-on: the user's id at the identity provider."""
+    sso_settings_id: str | None = None
 
 
 class NodeConfig(_Config, frozen=True):
@@ -113,6 +116,8 @@ class NodeConfig(_Config, frozen=True):
     masking_key_file: Path | None = None
     image_directory: Path | None = None
     """The only directory from which a site server serves frame images."""
+    image_buckets: tuple[str, ...] = ()
+    """The only `s3://BUCKET/PREFIX` URLs below which it serves them."""
     initial_tokens: tuple[InitialToken, ...] = ()
     key_id: str = ""
     """Random. `keys rotate` replaces it, which invalidates every stored account."""

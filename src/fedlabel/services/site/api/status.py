@@ -15,9 +15,14 @@ from fedlabel.services.site.api.warnings import (
     list_pool_warnings,
     list_protocol_warnings,
 )
+from fedlabel.services.site.backup_status import (
+    BackupStatus,
+    list_backup_warnings,
+    read_backup_status,
+)
 from fedlabel.services.site.evaluation.quality import QualityReport, read_report
 from fedlabel.services.site.labels.assignments import LabelingCounts
-from fedlabel.services.site.labels.guards import WRITE_GUARDS
+from fedlabel.services.site.labels.guards import REGRESSION_KEY, WRITE_GUARDS
 from fedlabel.services.site.rounds.reports import ParticipantStatus, PrivacyReport
 from fedlabel.services.site.upload_totals import UploadTotals, read_upload_totals
 from fedlabel.services.web.concurrency import CoalescedRead
@@ -28,6 +33,7 @@ from fedlabel.services.web.metrics import (
     create_batch_gauges,
     create_gauge,
     create_labeled_gauge,
+    create_stall_metric,
     create_time_gauge,
     create_version_metric,
     render_metrics,
@@ -60,6 +66,7 @@ class SiteStatus(msgspec.Struct, frozen=True):
     stalled_sites: dict[str, str]
     uploads: UploadTotals
     quality: QualityReport
+    backup: BackupStatus | None
 
 
 class StatusApi:
@@ -104,6 +111,7 @@ class StatusApi:
         quality = await read_report(services.store)
         approval = await services.models.get_approval()
         quality = replace(quality, approved_version=approval.version if approval else None)
+        backup = await read_backup_status(services.store, services.clock())
         warnings = [
             *list_guard_warnings(*await services.store.get_many(list(WRITE_GUARDS))),
             *list_link_warnings(services.uplink),
@@ -111,6 +119,7 @@ class StatusApi:
             *list_clock_warnings(protocol.batch),
             *list_pool_warnings(pool, uploads),
             *list_copy_warnings(services.store.event_replicator.has_working_copy()),
+            *list_backup_warnings(backup),
             *list_health_warnings(services.config, nodes),
             *quality.warnings,
         ]
@@ -128,14 +137,17 @@ class StatusApi:
             stalled_sites,
             uploads,
             quality,
+            backup,
         )
 
     @endpoint("GET", "/metrics", OBSERVER, download_type=METRICS_TYPE)
     async def get_metrics(self) -> Download:
         """Return the status and this replica's request durations for Prometheus."""
         status = await self.get_status()
-        health_gauges = create_health_gauges(self._services.config, status.nodes)
-        return render_metrics(_create_gauges(status) + health_gauges)
+        health_gauges = await create_health_gauges(self._services.config, status.nodes)
+        is_regressed = await self._services.store.get(REGRESSION_KEY) is not None
+        regression_gauge = create_gauge("store_regressed", "1 until a restore.", is_regressed)
+        return render_metrics([*_create_gauges(status), *health_gauges, regression_gauge])
 
 
 def _create_gauges(status: SiteStatus) -> list[Metric]:
@@ -153,7 +165,7 @@ def _create_gauges(status: SiteStatus) -> list[Metric]:
     }
     spends = {purpose: spend.rho_spent for purpose, spend in privacy.spend_by_purpose.items()}
     epsilon, spends = (None, {}) if privacy.is_provisional else (privacy.epsilon_spent, spends)
-    links, uploads = status.coordinator_links, status.uploads
+    links, uploads, backup = status.coordinator_links, status.uploads, status.backup
     rows = {
         "accepted": uploads.accepted_count,
         "duplicate": uploads.duplicate_count,
@@ -166,6 +178,8 @@ def _create_gauges(status: SiteStatus) -> list[Metric]:
         create_labeled_gauge("uploaded_rows", "Rows of those uploads.", "outcome", rows),
         create_time_gauge("last_upload", "End of the last upload.", uploads.last_upload_at),
         create_gauge("round_stalled", "1 if a site blocks the round.", bool(status.stalled_sites)),
+        create_stall_metric(status.stalled_sites),
+        create_gauge("uploads_suspended", "1 until they are resumed.", bool(pool.suspension)),
         create_gauge("pool_frames", "Frames in the pool.", pool.frame_count),
         create_gauge("pool_bytes", "Size of one replica of the pool.", pool.byte_count),
         create_labeled_gauge("shards", "Shards of the pool.", "state", shards),
@@ -178,6 +192,12 @@ def _create_gauges(status: SiteStatus) -> list[Metric]:
         create_gauge("exhausted_units", "Units out of budget.", privacy.exhausted_unit_count),
         create_labeled_gauge("coordinator_connected", "1 if the link is up.", "url", links),
         create_gauge("blocking_batch", "1 if a late batch waits here.", protocol.is_blocking_batch),
+        create_gauge(
+            "backup_age_seconds", "Of the labels.", backup.age_seconds if backup else None
+        ),
+        create_gauge(
+            "backup_continuous", "1 if continuous.", bool(backup and backup.is_continuous)
+        ),
         create_gauge("warnings", "Warnings in the status.", len(status.warnings)),
         create_version_metric({status.site: protocol.versions}),
         *create_batch_gauges(protocol.batch),

@@ -4,6 +4,7 @@ A copy is a set of records, and the union of any copies is one. See journal/even
 
     batches/ID                    the rows of one transaction, written after their pages
     classes/GENERATION-REVISION   one version of the class table
+    versions/GENERATION-VERSION   empty, and written after the publications of earlier versions
     a page's key                  the page, which only an erasure shortens
     a key of `COPIED_PREFIXES`    the store's immutable value
     an epoch's or erasure's key   empty, and written after all that belongs to it
@@ -17,6 +18,7 @@ from msgspec.structs import replace
 
 from fedlabel.core import codec
 from fedlabel.errors import UnavailableError
+from fedlabel.services.protocol.models import ModelRegistry
 from fedlabel.services.site.labels import log
 from fedlabel.services.site.labels.classes import ClassTable
 from fedlabel.services.site.labels.events import NO_ROWS, Rank
@@ -24,7 +26,7 @@ from fedlabel.services.site.labels.guards import read_generation
 from fedlabel.services.site.labels.index import NO_PUBLICATIONS, find_last_rows
 from fedlabel.services.site.labels.pages import PAGE_SUFFIX, format_page_key
 from fedlabel.services.worker.erased_units import DONE_ERASURE_PREFIX
-from fedlabel.services.worker.event_copy import Records
+from fedlabel.services.worker.event_copy import Records, merge_copies
 from fedlabel.services.worker.frame_registry import REGISTRY_PREFIXES, VERSION_KEY
 from fedlabel.storage.store.blobs import Blob, read_blob
 from fedlabel.storage.store.interface import (
@@ -36,10 +38,12 @@ from fedlabel.storage.store.interface import (
     split_writes,
 )
 from fedlabel.storage.store.memory import MemoryStore
+from fedlabel.storage.store.security_log import EVENT_PREFIX
 
-COPIED_PREFIXES = REGISTRY_PREFIXES
+COPIED_PREFIXES = *REGISTRY_PREFIXES, EVENT_PREFIX
 _BATCH_PREFIX = "batches/"
 _CLASSES_PREFIX = "classes/"
+_VERSION_PREFIX = "versions/"
 _STATE_KEYS = log.HEAD_KEY, log.CLASSES_KEY
 _EMPTY_PAGE = codec.encode([])
 _MAX_WRITE_BYTES = 512 * 1024
@@ -53,6 +57,21 @@ class CopyTarget(Protocol):
     async def write_records(self, records: Records) -> None: ...
 
     async def erase_records(self, records: Records) -> None: ...
+
+
+class MemoryCopy:
+    """A `CopyTarget`."""
+
+    def __init__(self) -> None:
+        self.records: Records = {}
+
+    async def find_missing(self, keys: list[str]) -> list[str]:
+        return [key for key in keys if key not in self.records]
+
+    async def write_records(self, records: Records) -> None:
+        merge_copies(self.records, records)
+
+    erase_records = write_records
 
 
 def extract_records(writes: log.Writes, generation: int) -> Records:
@@ -113,6 +132,7 @@ class EventCopier:
             self._last_keys, self._counts, self.revisions = {}, {}, {}
         if not self.revisions:
             self.generation = await read_generation(self._store)
+        version = await ModelRegistry(self._store).get_latest_version() or 0
         items = await log.list_log(self._store, self._last_keys.get(log.CLOSED_PREFIX, ""))
         state = {item.key: item for item in items if item.key in _STATE_KEYS}
         classes = state.get(log.CLASSES_KEY)
@@ -120,7 +140,7 @@ class EventCopier:
             key = f"{_CLASSES_PREFIX}{self.generation:020d}-{classes.revision:020d}"
             await self._target.write_records({key: classes.value})
             self._last_keys[_CLASSES_PREFIX] = key
-        for prefix in DONE_ERASURE_PREFIX, *COPIED_PREFIXES:
+        for prefix in DONE_ERASURE_PREFIX, *REGISTRY_PREFIXES:
             await self._copy_prefix(prefix)
         epochs = {item.key: item for item in items if item.key.startswith(log.CLOSED_PREFIX)}
         missing_keys = await self._find_missing(epochs)
@@ -130,6 +150,11 @@ class EventCopier:
         if epochs:
             self._last_keys[log.CLOSED_PREFIX] = max(epochs)
         await self._copy_batches(item for item in items if item.key.startswith(log.OPEN_PREFIX))
+        await self._copy_security_log()
+        key = f"{_VERSION_PREFIX}{self.generation}-{version}"
+        if key != self._last_keys.get(_VERSION_PREFIX):
+            await self._target.write_records({key: b""})
+            self._last_keys[_VERSION_PREFIX] = key
         self.revisions = {
             key: state[key].revision if key in state else ABSENT for key in _STATE_KEYS
         }
@@ -153,6 +178,15 @@ class EventCopier:
             await self._target.erase_records(await read_erasure_records(self._store, units))
         self._counts[prefix] = count
         self._last_keys.update((prefix, key) for key in values)
+
+    async def _copy_security_log(self) -> None:
+        after = self._last_keys.get(EVENT_PREFIX, "")
+        while items := await self._store.list_items(EVENT_PREFIX, after=after):
+            values = {item.key: item.value for item in items}
+            await self._write_records(
+                {key: values[key] for key in await self._find_missing(values)}
+            )
+            after = self._last_keys[EVENT_PREFIX] = items[-1].key
 
     async def _copy_batches(self, items: Iterable[Item], markers: Records = {}) -> None:  # noqa: B006
         blobs = {
@@ -182,12 +216,15 @@ class LoadedCopy(NamedTuple):
     rows: np.ndarray
     generations: np.ndarray
     """For each of `rows`, that of the store from which it was first copied."""
+    versions: dict[int, int]
+    """By generation, a model version before which the copy has every publication."""
 
 
 async def load_copy(records: Records) -> LoadedCopy:
     """Leave out each event whose body is missing, unless the copy has its unit's tombstone."""
     changes, counts, tables, items = [log.Changes(NO_ROWS, NO_PUBLICATIONS)], [(0, 0)], {}, []
     body_ids: list[int] = []
+    versions: dict[int, int] = {}
     for key, value in sorted(records.items()):
         if key.startswith(_BATCH_PREFIX):
             generation, data = codec.decode(value, tuple[int, bytes])
@@ -196,6 +233,9 @@ async def load_copy(records: Records) -> LoadedCopy:
         elif key.startswith(_CLASSES_PREFIX):
             table = codec.decode(value, ClassTable)
             tables[key.partition("-")[0]] = replace(table, test_file_plan=None)
+        elif key.startswith(_VERSION_PREFIX):
+            generation, version = map(int, key.removeprefix(_VERSION_PREFIX).split("-"))
+            versions[generation] = max(version, versions.get(generation, 0))
         elif key.endswith(PAGE_SUFFIX):
             body_ids += (pair[0] for pair in codec.decode(value, list[tuple[int, bytes]]))
             items.append(Item(key, value, 1))
@@ -214,4 +254,6 @@ async def load_copy(records: Records) -> LoadedCopy:
         items.append(Item(VERSION_KEY, b"", 1))
     await log.create_head(store := MemoryStore(items))
     await log.write_epoch(store, "", log.Changes(rows[is_kept], publications), {})
-    return LoadedCopy(store, [*reversed(tables.values())], rows[is_kept], generations[is_kept])
+    return LoadedCopy(
+        store, [*reversed(tables.values())], rows[is_kept], generations[is_kept], versions
+    )
