@@ -9,6 +9,7 @@ from unittest import mock
 import numpy as np
 import pytest
 
+from fedlabel.core.federation import TimingSettings
 from fedlabel.learning.model.classifier import Classifier, predict_probabilities
 from fedlabel.learning.model.decisions import Thresholds
 from fedlabel.learning.model.embedding import Embedding
@@ -55,6 +56,10 @@ async def test_a_timeout_shows_in_the_coverage_and_the_count(site, monkeypatch, 
     learner.create_scorer.return_value.encoder = create_encoder(classifier.embedding)
     services = mock.AsyncMock(pool=pool, store=site.store, model_lock=asyncio.Lock())
     services.participant.log.refresh.return_value = mock.Mock()
+    services.get_federation, services.clock = (
+        lambda: mock.Mock(timing=TimingSettings()),
+        lambda: 900,
+    )
     services.models.get_classifier.return_value = classifier
     services.list_model_classes.return_value = CLASSES
     review = ModelReview(Thresholds(0.5), True, ())
@@ -63,6 +68,7 @@ async def test_a_timeout_shows_in_the_coverage_and_the_count(site, monkeypatch, 
     monkeypatch.setattr(defect_search, "SHORTLIST_VALUE_COUNT", 2000)
     monkeypatch.setattr(defects, "SEARCH_TIMEOUT_SECONDS", 0 if has_timeout else 60)
     result = await defects.DefectApi(services).list_defects(version=1)
+    services.participant.wait_for_punctual_round.assert_awaited_once()
     # As many suspects as were searched for would also set `has_more_suspects`.
     assert 0 < result.suspect_count < defects.MIN_SEARCHED_COUNT
     assert result.coverage == (0 if has_timeout else 1)
