@@ -33,7 +33,8 @@ point the site at another provider for good, even across `keys rotate`. They are
 ## Library
 
 Authlib builds the requests and validates the claims, and joserfc verifies the signature. Authlib's full clients need requests or httpx,
-so the four HTTP calls use aiohttp, which already has the proxy settings.
+so the four HTTP calls use aiohttp, which already has the proxy settings. Authlib accepts further audiences if `azp` is the client, whereas Core 3.1.3.7
+requires that each is trusted, so that check is ours.
 
 ## Signing out
 

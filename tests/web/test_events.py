@@ -186,7 +186,7 @@ def test_collector_follows_json_lines_at_the_coordinator(cluster, tmp_path):
     ) as process:
         coordinator.set_rounds_paused(True)
         run_command("federation", "install", cluster.directory / "federation.toml", *options)
-        wait_until(lambda: '"fingerprint"' in path.read_text())
+        wait_until(lambda: path.read_text().count('"fingerprint"') >= 3)  # With both servers'.
     assert process.returncode == 0
     lines = list(map(json.loads, path.read_text().splitlines()))
     assert lines == list(coordinator.iterate_events(earlier[-1]["sequence"]))
@@ -208,6 +208,13 @@ def test_collector_follows_json_lines_at_the_coordinator(cluster, tmp_path):
         cluster.description.coordinator.operator_token,
     ).json()
     assert page == {"items": earlier[:1], "next_cursor": str(earlier[0]["sequence"])}
+
+
+def test_edit_of_the_installed_federation_file_is_recorded_by_each_server(cluster):
+    path, operator = cluster.directory / "federation.toml", cluster.create_site_client("site_0")
+    result = run_json_command("federation", "rename-class", path, "cold_cell", "dead_cell")
+    fields = {"action": "load_federation", "details": {"fingerprint": result["fingerprint"]}}
+    wait_until(lambda: len(find_events(operator, **fields)) == 2)
 
 
 @pytest.mark.parametrize("is_store_lost", [False, True])
@@ -238,7 +245,9 @@ def test_key_rotation_is_recorded(cluster):
     cluster.stop(names)
     cluster.start(names)
     events = run_json_command("events", "--directory", directory)
-    (event,) = (item for item in events if "fingerprint" in item["details"])
+    (event,) = (
+        item for item in events if item["action"] == "keys rotate" and item["outcome"] != "started"
+    )
     assert (event["action"], event["details"]) == (
         "keys rotate",
         {"fingerprint": result["fingerprint"]},

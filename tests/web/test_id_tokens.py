@@ -147,6 +147,14 @@ async def test_id_token_without_the_providers_signature_is_refused(provider, enc
         await provider.sign_in(encode=encode)
 
 
+async def test_further_audience_must_be_trusted(provider):
+    changes = {"aud": ["client", "project"], "azp": "client"}
+    with pytest.raises(ForbiddenError, match="--trusted-audience"):
+        await provider.sign_in(changes)
+    provider.settings = replace(provider.settings, trusted_audiences=("project",))
+    assert (await provider.sign_in(changes)).subject == "17"
+
+
 async def test_user_info_of_another_subject_is_refused(provider):
     provider.user_info["sub"] = "18"
     with pytest.raises(ForbiddenError, match="another user"):

@@ -30,9 +30,13 @@ from fedlabel.errors import InvalidInputError
 from fedlabel.learning.cadence import forecast_cadence
 from fedlabel.learning.calendars import validate_new_calendar
 from fedlabel.operations.deployment import federation_edits
-from fedlabel.operations.deployment.membership import compute_fingerprint, install_federation
+from fedlabel.operations.deployment.membership import install_federation
 from fedlabel.operations.deployment.organization import Organization
-from fedlabel.storage.node.federation_file import read_federation, write_federation
+from fedlabel.storage.node.federation_file import (
+    compute_fingerprint,
+    read_federation,
+    write_federation,
+)
 from fedlabel.storage.node.files import read_toml
 
 _MANUAL_WARNING = (

@@ -19,11 +19,11 @@ from fedlabel.cli.output import print_progress, print_result
 from fedlabel.core.federation import WEEKDAYS, CoordinatorSettings, Member, Shift, Weekday
 from fedlabel.learning.calendars import validate_new_calendar
 from fedlabel.operations.deployment.company_certificate import install_company_certificate
-from fedlabel.operations.deployment.membership import compute_fingerprint
 from fedlabel.operations.deployment.organization import Organization
 from fedlabel.operations.deployment.rotation import rotate_keys
 from fedlabel.operations.deployment.setup import create_coordinator, create_site
 from fedlabel.operations.deployment.topology import COORDINATOR_PREFIX, Topology
+from fedlabel.storage.node.federation_file import compute_fingerprint
 from fedlabel.storage.node.files import read_toml
 from fedlabel.storage.node.tls import get_company_files, read_expiry_time
 

@@ -57,6 +57,12 @@ def _create_group_option(role: TokenRole) -> Callable[[Command], Command]:
     show_default="the system's authorities",
     help="The authority of the provider's certificate.",
 )
+@click.option(
+    "--trusted-audience",
+    "trusted_audiences",
+    multiple=True,
+    help="Another audience than the client that an ID token may have. Repeatable.",
+)
 @click.option("--scope", default=_DEFAULTS.scope, help="`groups` is added if it is supported.")
 @click.option("--groups-claim", default=_DEFAULTS.groups_claim, help="It lists a user's groups.")
 @click.option(

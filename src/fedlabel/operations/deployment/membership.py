@@ -6,7 +6,6 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
-from fedlabel.core.codec import compute_digest
 from fedlabel.core.federation import FIXED_SETTINGS, Federation, Member
 from fedlabel.errors import ConflictError, InvalidInputError
 from fedlabel.operations.deployment.organization import Organization
@@ -19,13 +18,6 @@ from fedlabel.storage.node.files import write_file
 from fedlabel.storage.node.masking_keys import read_masking_keys
 from fedlabel.storage.node.tls import read_public_key
 from fedlabel.storage.store.etcd import open_store
-
-_FINGERPRINT_BYTES = 16
-
-
-def compute_fingerprint(value: msgspec.Struct) -> str:
-    """Return a digest for people to compare. Comments and layout of the file do not affect it."""
-    return compute_digest(value)[:_FINGERPRINT_BYTES].hex("-", 2)
 
 
 def describe_changes(previous: Federation, current: Federation) -> list[str]:

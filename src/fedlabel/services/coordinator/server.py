@@ -69,7 +69,7 @@ class _Coordinator:
         api = CoordinatorApi(
             config, get_federation, rounds, models, self._driver, self._scheduler, self._link
         )
-        events = EventRecorder(config, etcd_store)
+        events = EventRecorder(config, etcd_store, get_federation)
         common_api = CommonApi(config, get_federation, store, events, self._check_dependencies)
         self._common_api = common_api
         self._application = create_application(

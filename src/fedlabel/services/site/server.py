@@ -139,7 +139,7 @@ async def _serve_site(
 ) -> None:
     config, store = services.config, services.store
     check_dependencies = partial(services.check_readiness, etcd_store)
-    events = EventRecorder(config, etcd_store)
+    events = EventRecorder(config, etcd_store, services.get_federation)
     common_api = CommonApi(
         config,
         services.get_federation,

@@ -10,13 +10,15 @@ import logging
 import math
 import time
 from collections import defaultdict
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from datetime import UTC, datetime
 from http import HTTPStatus
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from fedlabel.core.codec import compute_digest
+from fedlabel.core.federation import Federation
 from fedlabel.errors import FedlabelError, UnavailableError
 from fedlabel.services.web.accounts import Account
 from fedlabel.services.web.concurrency import CoalescedRead, TokenBucket, run_periodically
@@ -25,6 +27,7 @@ from fedlabel.services.web.event_counters import REPEAT_SECONDS, EventCounters
 from fedlabel.services.web.problems import get_status_code
 from fedlabel.storage.node.clock import create_clock
 from fedlabel.storage.node.config import NodeConfig
+from fedlabel.storage.node.federation_file import compute_fingerprint
 from fedlabel.storage.node.files import get_file_version
 from fedlabel.storage.store.command_events import FILE_NAME, read_command_events
 from fedlabel.storage.store.event_details import select_details
@@ -54,7 +57,12 @@ class Caller(NamedTuple):
 class EventRecorder:
     """`store` must not be fenced, or an event would be taken for its request's commit."""
 
-    def __init__(self, config: NodeConfig, store: Store) -> None:
+    def __init__(
+        self, config: NodeConfig, store: Store, get_federation: Callable[[], Federation]
+    ) -> None:
+        self._get_federation = get_federation
+        self._federation_file = config.federation_file
+        self._recorded_federation: Federation | None = None
         self._log = SecurityLog(store)
         self._node_name = config.name
         self._clock = create_clock(config.clock_file)
@@ -154,7 +162,20 @@ class EventRecorder:
         await self._log.add_events(*events)
         del self._queued_events[: len(events)]
         await self._import_commands()
+        await self._record_federation()
         await self._log.sequence_events()
+
+    async def _record_federation(self) -> None:
+        """Cover edits of the installed file. The id keeps restarts from repeating the event."""
+        if (federation := self._get_federation()) is self._recorded_federation:
+            return
+        details: Details = {"fingerprint": compute_fingerprint(federation)}
+        event = self._create_event(Caller(None, None), "load_federation", "succeeded", details)
+        with contextlib.suppress(OSError):  # Servers keep their last valid file.
+            source = self._node_name, details, get_file_version(self._federation_file)
+            event = replace(event, id=compute_digest(source).hex()[: len(event.id)])
+        await self._log.import_events([event], event.time)
+        self._recorded_federation = federation
 
     async def _import_commands(self) -> None:
         """An unreadable file must not stop the other events."""

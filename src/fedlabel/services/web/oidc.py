@@ -209,6 +209,9 @@ class IdentityProvider:
                 expected,
             )
             claims.validate(leeway=_CLOCK_SKEW_SECONDS)
+            audiences = claims["aud"] if isinstance(claims["aud"], list) else [claims["aud"]]
+            if others := {*audiences} - {self.settings.client_id, *self.settings.trusted_audiences}:
+                raise ValueError(f"{sorted(others)} are not among the --trusted-audience values")
         except (JoseError, KeyError, TypeError, ValueError) as error:
             raise ForbiddenError(f"the provider's ID token is invalid: {error}") from error
         return dict(claims)

@@ -9,12 +9,15 @@ import msgspec
 from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PublicKey
 
+from fedlabel.core.codec import compute_digest
 from fedlabel.core.federation import Federation
 from fedlabel.core.validation import validate_allocation
 from fedlabel.errors import FedlabelError, InvalidInputError
 from fedlabel.learning.settings import validate_settings
 from fedlabel.storage.node.config import NodeConfig
 from fedlabel.storage.node.files import ReloadingFile, read_toml, write_toml
+
+_FINGERPRINT_BYTES = 16
 
 
 def _validate_authorities(path: Path, federation: Federation) -> None:
@@ -43,6 +46,11 @@ def _validate_masking_keys(path: Path, federation: Federation) -> None:
             raise InvalidInputError(
                 f"{path}: masking_key of site {member.name!r} must be 32 bytes in Base64"
             ) from error
+
+
+def compute_fingerprint(value: msgspec.Struct) -> str:
+    """Return a digest for people to compare. Comments and layout of the file do not affect it."""
+    return compute_digest(value)[:_FINGERPRINT_BYTES].hex("-", 2)
 
 
 def convert_federation(fields: dict[str, Any]) -> Federation:

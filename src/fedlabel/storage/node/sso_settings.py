@@ -21,6 +21,7 @@ class SsoSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
     """`None` for a public client."""
     redirect_uris: tuple[str, ...]
     groups_by_role: dict[TokenRole, tuple[str, ...]]
+    trusted_audiences: tuple[str, ...] = ()
     scope: str = "openid profile email"
     groups_claim: str = "groups"
     name_claim: str = "preferred_username"
