@@ -10,7 +10,78 @@ Written before the first cluster was started. 100 sites have over 800 nodes and 
 The pool's size hardly matters after the tick, so 50M frames suffice. The smallest cluster has 25 hosts of 4 cores, which is one core and 4 GB for
 each site, and one host of 8 cores for the coordinator.
 
-Before the second cluster, which has the same machines:
+Before the second cluster, which has the same sizes:
 
 3. Does a margin that grows with the members keep the holds from doubling? Do verifiers whose links are warm shorten the verification?
 4. With 96 optional sites, what do rounds cost while ten of them are off, and do they rejoin?
+
+## First run: every exchange had an overrun
+
+All sites were required. Five rounds trained and picked, in 3.8, 3.7, 4.5, 5.5 and 5.4 s, with 41 to 42 MB. A second scan gave the same 128 picks.
+The limit is 0.35 s: three and a half round trips. This is the second of those rounds:
+
+| Exchange | Ready: half, 90%, all | Replied: half, 90%, all | Coordinator and its store | Computing | Sending | Disk | Store | Workers | Staging and hold | Other sites | Tail |
+|---|---|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Labels | 0.24, 0.37, 0.52 | 0.55, 1.01, 1.04 | 0.00 | 0.05 | 0.06 | 0.01 | 0.12 | 0.07 | 0.26 | 0.44 | 0.02 |
+| Verify | 0.32, 0.42, 0.42 | 0.59, 0.69, 0.69 | 0.00 | 0.02 | 0.36 | 0.00 | 0.01 | 0.00 | 0.22 | 0.08 | 0.00 |
+| Draw | 0.23, 0.31, 0.47 | 0.58, 1.00, 1.06 | 0.02 | 0.04 | 0.13 | 0.01 | 0.08 | 0.03 | 0.30 | 0.41 | 0.06 |
+| Commit | 0.28, 0.45, 0.59 | 0.53, 0.91, 0.92 | 0.01 | 0.06 | 0.13 | 0.00 | 0.14 | 0.02 | 0.25 | 0.31 | 0.01 |
+
+I had suspected signatures, masks and the coordinator. They are not the cost: the coordinator needed 0.03 s in all, and a site computed for 0.17 s, waits for a core
+included. In a profile of 13 site servers, the HTTP client took a quarter of the time, and checking plans 2%.
+
+The cost is the tail. Over a tenth of the sites overran each hold, so every exchange took twice as long. Within three rounds, servers had doubled a hold 80 times, 51 of
+them the barrier's, and an overrun of a doubled hold takes four times as long. The last sites were ordinary ones that waited for their stores. Hosts were 60% busy between
+rounds, of which the network's tunnels took a quarter.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A factor of 1.5, or a shorter backoff | Not built. With 300 replies in a round, a chance of 1% for each already gives 95% of the rounds an overrun. More overruns would also show more. |
+| **A margin for each doubling of the members** | Chosen: 0.04 s for computing and for storing, so 0.28 s at 100 sites. It is public, only lengthens holds, and leaves nine sites alone. |
+| **0.3 s more for the barrier** | Chosen. It precedes the tick. |
+| The verifiers of the round's previous sum, whose links are warm | Not measured after all: no round of the second run had an earlier long sum. It could save at most 0.25 s. |
+
+## Second run
+
+| Rounds | Seconds | MB |
+|---|---|--:|
+| First | 60.2 | 316 |
+| A batch of 5,000 slots with fillers: eight label sums of 2.4 s, each with 0.4 s of verification | About 30 | |
+| 6 to 10, all present | 5.4, 3.2, 3.3, 3.4, 3.2 | 32 |
+| 11 to 15, ten sites off | 3.4, 3.3, 3.8, 3.3, 3.4 | 27 |
+| 16, in which they rejoin. Prepare took 3.3 s, before the tick. | 3.3 | 37 |
+| 17 and 18, with a host cut off from just before the commit | 6.3, 4.8 | 34 |
+| 19 | 3.2 | 32 |
+
+No server doubled a hold. Six of the 42 exchanges with all sites after a tick had an overrun, and one waited 2.8 s for a failover. Round 12:
+
+| Exchange | Ready: half, 90%, all | Replied: half, 90%, all | Coordinator and its store | Computing | Sending | Disk | Store | Workers | Staging and hold | Other sites | Tail |
+|---|---|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Labels | 0.12, 0.21, 0.29 | 0.81, 0.83, 0.85 | 0.00 | 0.03 | 0.05 | 0.01 | 0.05 | 0.05 | 0.62 | 0.02 | 0.02 |
+| Verify | 0.31, 0.42, 0.42 | 0.57, 0.69, 0.69 | 0.00 | 0.01 | 0.36 | 0.00 | 0.01 | 0.00 | 0.22 | 0.08 | 0.00 |
+| Draw | 0.16, 0.23, 0.44 | 0.85, 0.86, 0.88 | 0.06 | 0.02 | 0.13 | 0.00 | 0.05 | 0.02 | 0.62 | 0.01 | 0.02 |
+| Commit | 0.21, 0.29, 0.38 | 0.79, 0.81, 0.81 | 0.01 | 0.04 | 0.13 | 0.00 | 0.09 | 0.02 | 0.52 | 0.02 | 0.00 |
+
+Without holds it would take 1.8 s. **The margin's own gain is not isolated.** Sites were also ready 0.1 s sooner, because the stores idled more cheaply (idle-store.md), the
+simulated experts polled less, and the machines were other ones. These rounds had no histogram, which explains the 10 MB less.
+
+The fault checker read 189,946 events and 7,650 sent vectors in three minutes. It reported each of the 50 omissions as that of a required site, and nothing else. My history
+lacked the installed federation, from which it learns the waits. `report promises` now adds it, which was tried only with five sites. This run's picks had no second scan.
+
+## What went wrong
+
+- In the first run, every second barrier failed. My experts polled so often that a claim took 0.18 s, and they missed their turns while the clock skipped.
+- With optional sites and a budget of 10,000, the planner chose fillers. I raised the budget to 20,000 during the run.
+- The batch with fillers ended after the next tick. The next round then delivered its commit, so its own `is_delivered` stayed false, and my timer waited for it.
+  Rounds 4 to 8 are timed from the coordinator's log.
+- The checker seemed to hang. `asyncio.run` was computing the `repr` of its result, which was all of the evidence.
+- `federation install` took 5 CPU seconds, three of them for the forecast that it prints. Earlier I had not reproduced that, since it needs teams on call.
+
+## What stands in the way
+
+- **1 s at nine sites, a first round of 30 s, and the daily round** all need shorter or fewer holds, and so a new audit of reply times. None was attempted.
+  At 100 sites the first round has 12 sample sums of 2 s and 12 verifications of 0.7 s.
+- A further label sum waits 1.2 s in case a site has imported 50,000 labels. The first sum's noisy count bounds that publicly. Using it could halve the daily round, and needs a review.
+- Verification is the only exchange whose time is mostly sending: 0.36 s for a megabyte to each of three sites.

@@ -36,3 +36,25 @@ better than CPU time, so I counted those:
 
 The rollback check added one read a second for each site server. What remains is the price of a fast
 failover: about 0.04 core for each store member.
+
+# An idle site
+
+The target is 0.05 cores and 0.7 GB. `python -m benchmarks.idle_site` runs one site under `fedlabel serve`, after a round. These runs had
+quiet virtual machines of 4 cores. Their processors differ, so each row compares two runs on one machine.
+
+| Change | Cores of the three etcd members | Wake-ups a second | Kept |
+|---|---|---|---|
+| Heartbeat of 100 ms instead of 50, with an election timeout of 500 ms | 0.097 to 0.083 | 2,320 to 2,000 | As 80 ms, which keeps the election timeout |
+| Then a timer slack of 0.5 ms | 0.111 to 0.083 | 1,900 to 1,175 | Yes |
+| Then `GOMAXPROCS=1` | 0.073 to 0.035 | 1,200 to 625 | No |
+| `GOMAXPROCS=1` without the slack | 0.081 to 0.078 | 2,000 to 1,145 | No |
+
+The slack's effect on latency is now established. In six pairs of runs, a read and a write took 5.4 to 9.5 ms without it and 4.6 to 7.8 ms with it, and 16 clients
+or values of 500 KB showed no loss either. With one Go thread, such values took 70 to 89 ms instead of 40 to 54.
+
+`serve` imported all kernels, and parsed each node's configuration twice a second: 94 MB and 0.018 cores, now 42 MB and 0.001. Trimming every heap each second saved
+at most 30 MB, and `MALLOC_ARENA_MAX=2` nothing that stood out from the noise, so I kept neither. A first start, which compiles the kernels, leaves about 100 MB more.
+
+A site now idles at 0.11 cores, from about 0.165, and has 0.64 GB of anonymous memory and 0.2 GB of mapped programs. Both targets are missed. etcd has 0.067 cores, and the
+two servers 0.035. What remains is failure detection: 19 store requests a second from ten loops, and 20 link messages a second at each server. One watch in
+place of those loops is the next step. I had guessed that imports were the memory, but forked nodes already share them.

@@ -56,12 +56,12 @@ def run_command(directory: Path, line: str) -> None:
         root_command.main(line.split(), standalone_mode=False)
 
 
-def place_sites(frame_counts: list[int], hosts: tuple[str, ...]) -> list[list[str]]:
+def place_sites(frame_counts: list[int], hosts: tuple[str, ...], min_count: int) -> list[list[str]]:
     """Return the hosts of each site's workers. Hosts get about equally many nodes and frames."""
     max_worker_frames = sum(frame_counts) / len(hosts) / 2
     loads, placements = Counter(dict.fromkeys(hosts, 0.0)), []
     for frame_count in frame_counts:
-        count = min(len(hosts), max(MIN_HOST_COUNT, math.ceil(frame_count / max_worker_frames)))
+        count = min(len(hosts), max(min_count, math.ceil(frame_count / max_worker_frames)))
         placements.append(sorted(hosts, key=loads.__getitem__)[:count])
         for index, host in enumerate(placements[-1]):
             frame_share = frame_count / count / sum(frame_counts)
@@ -105,11 +105,14 @@ def add_clock_files(cluster: LocalCluster) -> None:
 @click.option("--frames", "frame_count", default=360_000_000, help="At all sites.")
 @click.option("--size-exponent", default=0.35, help="Of Zipf's law for the sites' frames.")
 @click.option("--float-features/--byte-features", "has_float_features", default=True)
+@click.option("--min-workers", type=click.IntRange(MIN_HOST_COUNT), default=MIN_HOST_COUNT)
 @click.option("--daily-label-budget", default=2000)
 @click.option("--optional-sites", "optional_count", default=0, help="The smallest are optional.")
 @click.option("--max-wait-hours", default=0.5, help="Of each optional site.")
 @click.option("--port", default=8440, help="The first of consecutive ports.")
-def main(directory, coordinator_host, site_hosts, daily_label_budget, port, **options) -> None:
+def main(
+    directory, coordinator_host, site_hosts, min_workers, daily_label_budget, port, **options
+) -> None:
     waits = [options.pop("max_wait_hours")] * options.pop("optional_count")
     directory, workload = directory.resolve(), Workload(**options)
     waits = [msgspec.UNSET] * (workload.site_count - len(waits)) + waits
@@ -119,7 +122,7 @@ def main(directory, coordinator_host, site_hosts, daily_label_budget, port, **op
     names = [f"site_{index}" for index in range(workload.site_count)]
     lines = [f"coordinator init --directory alliance --host {coordinator_host} --port {port}"]
     port += 2 * FIXED_PORT_COUNT
-    for name, hosts in zip(names, place_sites(frame_counts, site_hosts), strict=True):
+    for name, hosts in zip(names, place_sites(frame_counts, site_hosts, min_workers), strict=True):
         lines.append(
             f"site init --directory {name} --name {name} --experts {EXPERT_COUNT} "
             f"--workers {len(hosts)} --port {port} --host {' --host '.join(hosts)}"

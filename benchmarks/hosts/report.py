@@ -119,6 +119,7 @@ def check_history(directory, history_files):
     """
     cluster = LocalCluster(directory)
     history = [event for path in history_files for event in events.read_history(path)]
+    history.append(events.RosterChange.from_federation(cluster.federation))
     report_operations(history)
     asyncio.run(read_evidence(cluster, evidence := Evidence()))
     print("The stores have been read, and the nodes may stop.", flush=True)

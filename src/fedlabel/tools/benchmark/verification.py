@@ -25,6 +25,7 @@ from fedlabel.services.site.rounds import pool_sums
 from fedlabel.services.site.rounds.records import EntryRecord
 from fedlabel.services.site.rounds.state import (
     SiteState,
+    apply_record,
     finish_action,
     open_site_log,
     prepare_action,
@@ -94,6 +95,7 @@ class SiteVerifier:
 
     def __init__(self, cluster: LocalCluster, site: str, store: Store, host: str = "") -> None:
         self.state = SiteState()
+        self._record_count = 0
         self._store = store
         self._server = cluster.configs[cluster.find_nodes(Role.SITE_SERVER, site)[0]]
         workers = [cluster.configs[name] for name in cluster.find_nodes(Role.WORKER, site)]
@@ -108,8 +110,11 @@ class SiteVerifier:
         """Replay the next round. Return its steps, and a committed draw."""
         log, steps, site_draws = open_site_log(self._store), list[Step](), list[SiteDraw]()
         end_index = await log.fetch_record_count()
-        async for record in log.read_records(self.state.public.next_index, end_index):
-            assert isinstance(record, EntryRecord)
+        async for record in log.read_records(self._record_count, end_index):
+            self._record_count += 1
+            if not isinstance(record, EntryRecord):  # The site has rejoined after an absence.
+                self.state = apply_record(self.state, record)
+                return [], []
             action, prepared = record.proposal.entry.action, prepare_action(self.state, record)
             self.state = finish_action(prepared, record)
             if not isinstance(action, Step):
