@@ -7,10 +7,19 @@ from fedlabel.core.state import PublicState
 
 
 def find_wait_seconds(state: PublicState, desired: Federation, name: str) -> int | None:
-    """Return the site's `max_wait_seconds` by the file `desired`, or as a leaving site."""
-    files = filter(None, (desired, state.federation))
-    members = (site for file in files for site in file.members if site.name == name)
-    return next((site.max_wait_seconds for site in members), None)
+    """Return the site's `max_wait_seconds` by the file `desired`, or `None` if it is required.
+
+    A site that `desired` removes need not have installed it. So while any site is leaving, the
+    last roster's declarations hold too, or a forged file could leave three sites in a sum.
+    """
+    files, current = [desired], state.federation
+    active_names = set(desired.site_names) - set(desired.suspended_sites)
+    if current and not active_names.union(desired.dropped_sites).issuperset(current.site_names):
+        files.append(current)
+    members = [site for file in files for site in file.members if site.name == name]
+    if not (members and all(site.is_optional for site in members)):
+        return None
+    return max(site.max_wait_seconds or 0 for site in members)
 
 
 def has_wait_passed(state: PublicState, name: str, wait_seconds: int, now: float) -> bool:

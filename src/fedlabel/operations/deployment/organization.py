@@ -45,7 +45,7 @@ from fedlabel.storage.node.config import (
     read_node_config,
     write_node_config,
 )
-from fedlabel.storage.node.files import PRIVATE_MODE, write_file
+from fedlabel.storage.node.files import PRIVATE_MODE, FileVersion, get_file_version, write_file
 from fedlabel.storage.node.masking_keys import read_masking_keys, write_masking_keys
 
 
@@ -87,6 +87,9 @@ class Organization:
 
     def _list_config_files(self) -> list[Path]:
         return sorted(self.directory.glob("nodes/*/node.toml"))
+
+    def get_config_versions(self) -> dict[Path, FileVersion]:
+        return {path: get_file_version(path) for path in self._list_config_files()}
 
     def read_configs(self) -> list[NodeConfig]:
         paths = self._list_config_files()
