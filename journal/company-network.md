@@ -26,6 +26,8 @@ A page that came through a proxy no longer tries the replicas' own addresses.
 
 The service worker answered from its cache whenever a fetch failed, and a gateway's redirect to its sign-in page counts as a
 failure. So an expert whose gateway session had expired could never have signed in again. It now passes on every status below 500.
+Its first version returned a response whose timeout still ran. Three tests of a reload failed on overloaded cores, and
+the Fetch standard has an abort end an unread body too, so the timer is now cleared.
 
 A policy's `connect-src` has no syntax for an IPv6 address, so those replicas are listed as `https://*:PORT`.
 

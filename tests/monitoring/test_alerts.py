@@ -13,7 +13,7 @@ from fedlabel.operations.cluster.ports import allocate_ports
 from fedlabel.storage.node.config import Role
 from tests.support.api import upload_sample_frames
 from tests.support.cluster import wait_until
-from tests.support.commands import REPOSITORY, invoke_command
+from tests.support.commands import REPOSITORY, invoke_command, run_command
 from tests.support.company import MANUAL_PAGE
 from tests.support.programs import install_prometheus
 
@@ -45,11 +45,14 @@ CASES = {
         8 * DAY,
         6 * DAY,
     ),
+    "ContinuousBackupLate": ("fedlabel_backup_age_seconds", 60, 400),
+    "BackupOld": ("fedlabel_backup_age_seconds", DAY, 3 * DAY),
     "BlockingBatch": ("fedlabel_blocking_batch", "0", "1"),
     "QualityDropped": ("fedlabel_quality_warnings", "0", "1"),
     "StatusWarning": ("fedlabel_warnings", "0", "2"),
 }
 REDUNDANT_ALERTS = ("AllServersDown", "CoordinatorUnreachable", "SiteDisconnected")
+REDUNDANT_ALERTS += ("ContinuousBackupLate", "BackupOld")
 """One healthy server keeps these silent."""
 OTHER_RUNBOOK_SECTIONS = {"choosing-and-upgrading-etcd"}
 
@@ -76,6 +79,13 @@ def create_case(name, values_by_server, is_firing):
         }
         for index, values in enumerate(values_by_server)
         if values is not None
+    ]
+    series += [
+        {
+            "series": f'fedlabel_backup_continuous{{job="fedlabel-north",instance="{index}"}}',
+            "values": f"{int(name == 'ContinuousBackupLate')}+0x{MINUTE_COUNT}",
+        }
+        for index in range(2)
     ]
     check = {
         "expr": f'group(ALERTS{{alertname="Fedlabel{name}",alertstate="firing"}})',
@@ -159,6 +169,7 @@ def test_running_nodes_export_every_metric_and_real_faults_raise_alerts(
     cluster, coordinator = running_cluster, running_cluster.create_coordinator_client()
     upload_sample_frames(cluster, tmp_path, 1000)
     wait_until(lambda: coordinator.run_round() and coordinator.get_status()["batch"])
+    run_command("backup", tmp_path / "backup", "--directory", cluster.directory, "--site", "site_0")
     with run_prometheus(cluster, rules_file, tmp_path) as read_api:
 
         def list_alerts():

@@ -136,6 +136,19 @@ groups:
         annotations:
           summary: "The company's certificate at {{ $labels.instance }} expires within 7 days."
           manual: company.md#the-companys-certificate
+      - alert: FedlabelContinuousBackupLate
+        expr: min by (job) (fedlabel_backup_age_seconds and fedlabel_backup_continuous == 1) > 300
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The continuous backup is over 5 minutes behind."
+          manual: storage.md#backup
+      - alert: FedlabelBackupOld
+        expr: min by (job) (fedlabel_backup_age_seconds) > 2 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The newest backup is over 2 days old."
+          manual: storage.md#backup
       - alert: FedlabelBlockingBatch
         expr: max by (job) (fedlabel_blocking_batch) == 1
         for: 1h

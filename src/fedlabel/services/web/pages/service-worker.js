@@ -10,12 +10,16 @@ const PAGE_URLS = PAGE_PATHS.map((path) => BASE_URL + path);
 /** A gateway's redirect or refusal reaches the browser, so that the user can sign in there. */
 async function fetchPageFile(request, url) {
   const cache = await caches.open(CACHE_NAME);
+  const controller = new AbortController();
+  const timer = setTimeout(() => controller.abort(), NETWORK_TIMEOUT_MS);
   try {
-    const response = await fetch(request, { signal: AbortSignal.timeout(NETWORK_TIMEOUT_MS) });
+    const response = await fetch(request, { signal: controller.signal });
     if (response.ok && !response.redirected) await cache.put(url, response.clone());
     if (response.status < 500) return response;
   } catch {
     // The server is unreachable, so the cache keeps the previous response.
+  } finally {
+    clearTimeout(timer); // An abort would also end a body that the page has yet to read.
   }
   return (await cache.match(url, { ignoreVary: true })) ?? fetch(request);
 }
