@@ -4,7 +4,7 @@
 
 All experts work at that one site. Each phase adds its loads: `rounds` runs rounds back to back,
 `upload` sends files at full speed, and `same_server` sends them to the server that the experts use,
-as when the other one is down.
+as when the other one is down. `flood` sends unknown tokens to that server, 2,000 a second.
 """
 
 import argparse
@@ -36,9 +36,12 @@ FILE_ROW_COUNT = 1_000_000
 MIN_QUEUED_COUNT = 1000
 """Half of the default daily budget of all sites together."""
 REFILL_INTERVAL_SECONDS = 0.25
+FLOOD_CONNECTION_COUNT = 8
+FLOOD_REQUESTS_PER_SECOND = 2000
 WARM_UP_SECONDS = 4.0
 PHASES = (
     "idle",
+    "flood",
     "rounds",
     "upload",
     "upload+same_server",
@@ -85,6 +88,24 @@ def upload_files(cluster: LocalCluster, paths: list[Path], uses_first_server: bo
             assert client.upload_frames(path)["accepted_count"] == FILE_ROW_COUNT
 
 
+def send_unknown_tokens(url: str, ca_file: Path, seconds: float) -> int:
+    """Return the number of refused requests on one connection."""
+    connections, start_time, count = create_connections(ca_file, "unknown"), time.monotonic(), 0
+    while (elapsed := time.monotonic() - start_time) < seconds:
+        time.sleep(max(0, count * FLOOD_CONNECTION_COUNT / FLOOD_REQUESTS_PER_SECOND - elapsed))
+        headers = {"Authorization": "Bearer unknown", "X-Forwarded-For": uuid.uuid4().hex}
+        response = connections.request("GET", f"{url}/v1/labels", headers=headers, retries=False)
+        assert response.status in (401, 429)
+        count += 1
+    return count
+
+
+def flood_server(cluster: LocalCluster, seconds: float) -> int:
+    arguments = cluster.description.get_site(SITE_NAME).urls[0], cluster.ca_file, seconds
+    with multiprocessing.get_context("spawn").Pool(FLOOD_CONNECTION_COUNT) as pool:
+        return sum(pool.starmap(send_unknown_tokens, [arguments] * FLOOD_CONNECTION_COUNT, 1))
+
+
 def run_rounds(cluster: LocalCluster, load: Future[None]) -> list[float]:
     """Run rounds until `load` is done, and return the seconds of each."""
     durations = []
@@ -103,6 +124,8 @@ def run_phase(
     with ThreadPoolExecutor(2) as executor:
         if paths:
             load = executor.submit(upload_files, cluster, paths, "same_server" in phase)
+        elif phase == "flood":
+            load = executor.submit(flood_server, cluster, options.seconds)
         else:
             load = executor.submit(time.sleep, options.seconds)
         rounds = executor.submit(run_rounds, cluster, load) if "rounds" in phase else None
@@ -115,6 +138,8 @@ def run_phase(
     if paths:
         seconds = end_times[0] - start_time
         details["frames_per_second"] = round(len(paths) * FILE_ROW_COUNT / seconds)
+    if phase == "flood":
+        details["refused_per_second"] = round(load.result() / options.seconds)
     if rounds:
         details["round_count"] = len(rounds.result())
         details["round_p50_max_s"] = np.percentile(rounds.result(), [50, 100]).round(2).tolist()
