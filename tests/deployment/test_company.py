@@ -43,6 +43,12 @@ from tests.support.commands import (
     write_frames,
 )
 from tests.support.extractors import write_extractor
+from tests.support.identity_provider import (
+    CLIENT_SECRET,
+    IdentityProvider,
+    is_provider_installed,
+    sign_in,
+)
 from tests.support.manual import read_shell_lines
 from tests.support.thermal_files import encode_tiff
 
@@ -76,7 +82,7 @@ def create_service_program(etcd):
 
 class Deployment:
     def __init__(self, directory, s3_server, cleanup):
-        self.directory, self._cleanup = directory, cleanup
+        self.directory, self._cleanup, self._processes = directory, cleanup, []
         self.north = Organization(directory / "north")
         self.authority = company.CompanyAuthority(directory)
         self._ports = allocate_ports()
@@ -176,11 +182,12 @@ class Deployment:
                 cwd=self.directory,
                 env=self.environment,
             )
-            self._cleanup.enter_context(command)
+            self._processes.append(self._cleanup.enter_context(command))
         for name in SITES:
             wait_until(lambda name=name: self._is_ready(name), START_TIMEOUT_SECONDS)
 
     def _is_ready(self, name):
+        assert all(process.poll() is None for process in self._processes), "`serve` has exited"
         with contextlib.suppress(UnavailableError):
             status = self.create_client(name, retry_seconds=0).get_status()
             return not status["warnings"]
@@ -206,7 +213,7 @@ class Deployment:
     def pick_frames(self):
         """Run a round, and return whether the site has enough frames for the tests."""
         assert self.create_client("alliance").run_round(timeout_seconds=90)["state"] == "committed"
-        return len(self.create_client().list_assignments()) >= 12
+        return len(self.create_client().list_assignments()) >= 16
 
     def read_pids(self):
         paths = self.north.directory.glob("nodes/*/node.pid")
@@ -253,13 +260,14 @@ def page(deployment, tmp_path):
 
 
 def label_frame(page, deployment):
-    """Answer the frame on the page, and return once the site has the label."""
+    """Answer the frame on the page, and return the site's label."""
     frame_id = wait_for_frame(page)
     expect(page.locator("#picture canvas").first).to_be_visible()
     expect(page.locator("#picture")).not_to_contain_text("unavailable")
     page.keyboard.press("1")
-    wait_until(lambda: deployment.create_client().find_label(frame_id=frame_id))
+    label = wait_until(lambda: deployment.create_client().find_label(frame_id=frame_id))
     expect(page.locator("#frame-id")).not_to_have_text(frame_id)
+    return label
 
 
 def test_only_the_links_to_the_coordinator_use_the_forward_proxy(deployment):
@@ -303,6 +311,30 @@ def test_expert_labels_through_the_reverse_proxy_and_its_outages(deployment, pag
         expect(page.get_by_role("heading")).to_have_text("Company sign-in")
     page.goto(deployment.url)
     label_frame(page, deployment)
+
+
+@pytest.mark.skipif(not is_provider_installed(), reason=".ci/run has the provider's packages")
+def test_expert_signs_in_at_the_provider_and_labels_an_image_of_the_bucket(
+    deployment, page, tmp_path
+):
+    identity = deployment.authority.write_identity("provider", ["localhost"])
+    provider = IdentityProvider(
+        tmp_path / "provider",
+        "localhost",
+        next(allocate_ports()),
+        identity,
+        [f"{deployment.url}/sso"],
+    )
+    (deployment.directory / "secret.txt").touch(0o600)
+    (deployment.directory / "secret.txt").write_text(CLIENT_SECRET)
+    options = ["--issuer", provider.issuer, "--provider-ca-file", deployment.authority.root_file]
+    options += ["--public-url", deployment.url, "--expert-group", "earthlings"]
+    with contextlib.ExitStack() as cleanup:
+        cleanup.callback(provider.stop)
+        provider.start()
+        deployment.run_manual_command("sso enable", *options, "--scope", "profile groups")
+        sign_in(page, f"{deployment.url}/", "rtyler")
+        assert label_frame(page, deployment)["expert"] == "sso:rtyler"
 
 
 def test_operator_pages_and_openapi_keep_the_prefix(deployment, page):

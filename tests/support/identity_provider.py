@@ -139,3 +139,17 @@ class IdentityProvider:
     def _is_listening(self):
         with socket.socket() as probe:
             return probe.connect_ex(("127.0.0.1", self._port)) == 0
+
+
+def enter_password(page, user):
+    page.fill("input[name=user]", user)
+    page.fill("input[name=password]", user)
+    page.keyboard.press("Enter")
+
+
+def sign_in(page, url, user=None):
+    """Without `user`, the provider must remember one."""
+    page.goto(url)
+    page.get_by_role("button", name="Use single sign-on").click()
+    if user:
+        enter_password(page, user)

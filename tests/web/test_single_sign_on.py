@@ -20,7 +20,9 @@ from tests.support.identity_provider import (
     CLIENT_ID,
     CLIENT_SECRET,
     IdentityProvider,
+    enter_password,
     is_provider_installed,
+    sign_in,
 )
 from tests.support.manual import read_shell_lines
 from tests.support.pages import check_layout
@@ -99,20 +101,6 @@ def operator(cluster, network):
     network.provider.start()
     finish_queue(cluster, "site_0")
     return cluster.create_site_client("site_0")
-
-
-def enter_password(page, user):
-    page.fill("input[name=user]", user)
-    page.fill("input[name=password]", user)
-    page.keyboard.press("Enter")
-
-
-def sign_in(page, url, user=None):
-    """Without `user`, the provider must remember one."""
-    page.goto(url)
-    page.get_by_role("button", name="Use single sign-on").click()
-    if user:
-        enter_password(page, user)
 
 
 def read_token(page):
