@@ -43,3 +43,4 @@ unequal sites and outages, AP was 0.07. A bounded wait, P1 as worded and hiding 
 
 - I first gave the remaining sites the whole budget. An absent site's backlog then left them too little for that plan, and no batch would ever have been drawn.
   Allowances also went by each site's shortfall, which can leave a required site below its slots. They now rise together to one level.
+- A site that failed before a step, and was restored while absent, lost its whole pool, because nothing bounded that step's charges. The state now keeps them.

@@ -13,7 +13,7 @@ from fedlabel.core.entries import Commit, Entry, Opening
 from fedlabel.core.federation import SECONDS_PER_DAY
 from fedlabel.core.mechanisms.barrier import BarrierQuery
 from fedlabel.core.mechanisms.draw import DrawQuery
-from fedlabel.core.mechanisms.sums import LabelQuery
+from fedlabel.core.mechanisms.sums import LabelQuery, TailQuery
 from fedlabel.core.messages import Proposal, StepRequest, SyncRequest
 from fedlabel.core.noise import compute_share_std
 from fedlabel.core.replies import summarize_reply
@@ -21,6 +21,7 @@ from fedlabel.errors import InvalidInputError, UnavailableError
 from fedlabel.learning.settings import get_versions
 from fedlabel.operations.deployment import federation_edits
 from fedlabel.services.coordinator.driver import RoundDriver
+from fedlabel.services.site.ledger_replication import create_replica
 from fedlabel.services.site.rounds.state import open_site_log
 from fedlabel.tools.audit.replay import LogAuditor
 from fedlabel.tools.simulation.in_process import InProcessSite, derive_masking_key
@@ -35,6 +36,7 @@ from tests.support.protocol import (
     read_site_records,
     upload_frames,
 )
+from tests.support.restores import create_backup, restore_backup
 
 REQUIRED = tuple("abcd")
 WAIT_SECONDS = 2 * 3600
@@ -233,6 +235,27 @@ async def test_site_that_fails_in_a_step_returns_with_its_charges(query_type, is
     assert not await label_queue(site)
     assert (await run_batch(alliance)).model_version == 3
     assert await get_label_versions(site, labeled) == {3}
+
+
+@pytest.mark.parametrize("query_type", [None, TailQuery, LabelQuery, DrawQuery])
+async def test_site_that_is_restored_while_absent_keeps_its_pool_and_its_labels(query_type):
+    alliance = create_optional_alliance()
+    await alliance.run_next_round()
+    site, labeled = alliance.sites["e"], (await alliance.finish_queues())["e"]
+    backup = await create_backup(site)
+    alliance.cut_off("e", query_type)
+    await end_blocked_round(alliance)
+    await run_batch(alliance, REQUIRED)
+    replica = create_replica(site.participant.log.state)
+    await restore_backup(site, backup, replica=replica, accepts_uploads=True)
+    alliance.intercept = None
+    await start_next_day(alliance)
+    version = (await run_batch(alliance, REQUIRED)).model_version
+    ledger = site.participant.log.state.ledger
+    assert ledger.retired_sequence == 0
+    assert (ledger.lost_tail_charge[1] > 0) == (query_type is TailQuery)
+    assert await get_label_versions(site, labeled) == {version}
+    assert await label_queue(site)
 
 
 @pytest.mark.parametrize("interruption_count", [0, 1])

@@ -24,7 +24,7 @@ from fedlabel.core.federation import SECONDS_PER_DAY, Federation
 from fedlabel.core.lineage import Lineage
 from fedlabel.core.mechanisms.barrier import BarrierQuery
 from fedlabel.core.mechanisms.draw import DrawQuery, SiteSlots
-from fedlabel.core.mechanisms.sums import CohortQuery, HistogramQuery, LabelQuery
+from fedlabel.core.mechanisms.sums import CohortQuery, HistogramQuery, LabelQuery, TailQuery
 from fedlabel.errors import ConflictError
 
 _ReplacedArrays = dict[str, np.ndarray | None]
@@ -59,6 +59,9 @@ class LogTail(msgspec.Struct, frozen=True):
     """The head's comes last. A commit needs every reply to the last step, and an abort none."""
     commit_time: int | None = None
     """That of the head, if it is a commit."""
+    tail_charge: int = 0
+    label_bounds: tuple[int, int] = (0, 0)
+    """Both bound a unit's charge in the last step, which the site may have answered."""
 
 
 class PublicState(msgspec.Struct, frozen=True, dict=True):
@@ -218,15 +221,19 @@ def apply_results(state: PublicState, entry: Entry) -> PublicState:
 
 def apply_action(state: PublicState, entry: Entry, digest: bytes) -> PublicState:
     """Apply the rest of `entry` to the result of `apply_results`."""
-    earlier_digests: tuple[bytes, ...]
-    digests, commit_time = (state.head_digest, digest), None
+    digests = state.head_digest, digest
     if isinstance(entry.action, Step):
-        state, earlier_digests = _apply_step(state, entry.action), ()
+        queries, previous = list_queries(entry.action.query), state
+        state = _apply_step(state, entry.action)
+        charge = sum(query.charge for query in queries if isinstance(query, TailQuery))
+        label_charge = state.label_charge_bound - previous.label_charge_bound
+        label_decay = state.label_decay_bound - previous.label_decay_bound
+        tail = LogTail(digests, None, charge, (label_charge, label_decay))
     elif isinstance(entry.action, Abort):
-        state, earlier_digests = replace(state, round=None), state.tail.digests[:1]
+        tail = replace(state.tail, digests=(*state.tail.digests[:1], *digests))
+        state = replace(state, round=None)
     else:
-        state, earlier_digests, commit_time = _commit_round(state), (), entry.time
-    tail = LogTail((*earlier_digests, *digests), commit_time)
+        state, tail = _commit_round(state), LogTail(digests, entry.time)
     return replace(state, next_index=entry.index + 1, head_digest=digest, tail=tail)
 
 

@@ -16,7 +16,7 @@ from fedlabel.core.ledger import Ledger
 from fedlabel.core.mechanisms.slots import DayCounts
 from fedlabel.core.mechanisms.sums import BOUND_SCALE, TailQuery
 from fedlabel.core.messages import Proposal
-from fedlabel.core.state import PublicState
+from fedlabel.core.state import LogTail, PublicState
 from fedlabel.services.site.labels.assignments import parse_units
 from fedlabel.services.site.labels.training import retire_units
 from fedlabel.services.site.ledger_replication import create_replica, get_label_bounds
@@ -65,10 +65,13 @@ async def recover_ledger(
     newest = max(own, restore.replica or own, key=lambda replica: replica.position)
     if newest.position[0] > current.next_index:  # The alliance has lost an answered step too.
         newest, is_attested = own, False
-    is_absent = site_name not in current.get_federation().site_names
-    # The entry that ends a round charges nothing, and neither does a round without the site.
-    if is_absent and newest.position[0] + 1 >= current.departure_indexes.get(site_name, math.inf):
+    tail_charge = _bound_tail_charge(newest, current, last_proposals)
+    has_lost_charges = newest.position[0] < current.next_index
+    if (lost := _find_lost_step(site_name, newest, current)) is not None:
+        charge, decay = np.subtract(get_label_bounds(current), lost.label_bounds).tolist()
         newest = create_replica(SiteState(current, newest.ledger))
+        newest, tail_charge = replace(newest, label_bounds=(charge, decay)), lost.tail_charge
+        has_lost_charges = bool(lost.digests)
     # The store reaches into the aborted round, so it has every correction that the round could use.
     has_all_corrections = (
         is_attested
@@ -76,7 +79,7 @@ async def recover_ledger(
         and restore.replica.position <= own.position
         and _bound_tail_charge(own, current, last_proposals) is not None
     )
-    tail_charge, sequence = _bound_tail_charge(newest, current, last_proposals), restore.sequence
+    sequence = restore.sequence
     has_all_accounts = is_attested and newest.has_label_cutoff and tail_charge is not None
     has_all_steps = is_attested and newest.label_bounds == get_label_bounds(current)
     version_range = min_version, current.get_last_version(site_name)
@@ -103,7 +106,7 @@ async def recover_ledger(
     elif tail_charge:
         tail_charge += ledger.get_lost_tail_charge(current)
         ledger = replace(ledger, lost_tail_charge=(current.round_index, tail_charge))
-    if not is_attested or newest.position[0] < current.next_index or ledger.pending_draw:
+    if not is_attested or has_lost_charges or ledger.pending_draw:
         # Some charges are unknown, and the reported spend must not understate them.
         ledger = replace(ledger, max_charges=compute_budgets(current.get_federation().privacy))
     if ledger.pins.round_indexes[-1] < current.round_index:
@@ -113,6 +116,21 @@ async def recover_ledger(
         return ledger
     count = current.budget.get_site(site_name).drawn_count
     return replace(ledger, day_counts=(current.budget.period_index, DayCounts(count, count)))
+
+
+def _find_lost_step(site_name: str, replica: LedgerReplica, current: PublicState) -> LogTail | None:
+    """Return the step that an absent site may have answered after `replica`, or an empty tail.
+
+    Return `None` if the site is not absent, or may have answered more. Neither the entry that ends
+    a round nor a round without the site charges anything.
+    """
+    if site_name in current.get_federation().site_names:
+        return None
+    missing_count = current.departure_indexes.get(site_name, math.inf) - replica.position[0]
+    if missing_count <= 1:
+        return LogTail()
+    tail = current.departure_tails.get(site_name, LogTail())
+    return tail if missing_count < len(tail.digests) else None
 
 
 def _bound_tail_charge(
