@@ -10,7 +10,7 @@ from benchmarks.quality.scenarios.staffing import ABSENCE_STAFFINGS, STAFFINGS
 METHOD_STAFFINGS = {
     "default": STAFFINGS,
     "quota": ("on-call",),
-    **dict.fromkeys(("index", "more-tests"), ("rationed", "rationed+absences")),
+    "no-index": ("rationed", "rationed+absences"),
     "cluster": ("on-call",),
     "release": ("uneven", "rationed"),
     "alone": ("on-call",),
@@ -28,7 +28,7 @@ def is_required(job: Job) -> bool:
         return (job.method, job.staffing) == ("default", "on-call")
     if scenario.tier == "discovery":
         return job.method == "full" or (
-            job.method in ("default", "index", "more-tests") and job.staffing in DISCOVERY_STAFFINGS
+            job.method in ("default", "no-index") and job.staffing in DISCOVERY_STAFFINGS
         )
     if job.staffing in ABSENCE_STAFFINGS:
         return False

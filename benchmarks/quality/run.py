@@ -33,8 +33,7 @@ BASELINES = {
 SIMULATION_OPTIONS = {
     "default": "--engine in-process",
     "quota": "--engine in-process --allocation site-quota",
-    "index": "--engine in-process --learner-option limited_test_share 0.5",
-    "more-tests": "--engine in-process --learner-option region_test_share 0.4",
+    "no-index": "--engine in-process --learner-option region_test_share 0",
     "release": "--engine in-process",
     "cluster": f"--engine cluster --rounds {CLUSTER_DAY_COUNT * ROUNDS_PER_DAY}",
 }

@@ -12,7 +12,6 @@ from fedlabel.learning.index.regions import RegionTable
 from fedlabel.learning.index.testing import RegionTests
 from fedlabel.learning.interface import PickLimits
 from fedlabel.learning.sections import has_section, read_section
-from fedlabel.learning.selection.selector import Selection
 from fedlabel.services.site.rounds.pool_sums import ExactSum, PoolReader
 from tests.support.defect_data import measure_precisions
 from tests.support.learner_contract import PerturbedRun, check_row_independence
@@ -20,7 +19,7 @@ from tests.support.learner_run import LearnerRun
 
 UNIT_COUNT = 50_000
 LIMITS = PickLimits(200, 25)
-LIMITED, UNLIMITED, DISABLED = {"limited_test_share": 0.5}, {"region_test_share": 0.4}, {}
+DISABLED = {"region_test_share": 0}
 FIT_ROUND_COUNT = 28
 
 
@@ -55,14 +54,12 @@ def run_idle_rounds(run, round_count=FIT_ROUND_COUNT, **options):
 
 
 def start_run(run_type=LearnerRun, **settings):
-    run = run_type(*draw_pool(), **{"learner_options": LIMITED} | settings)
+    run = run_type(*draw_pool(), **settings)
     run.run_round(LIMITS)
     return run
 
 
-@pytest.mark.parametrize(
-    ("options", "is_found"), [(LIMITED, True), (UNLIMITED, True), (DISABLED, False)]
-)
+@pytest.mark.parametrize(("options", "is_found"), [({}, True), (DISABLED, False)])
 def test_only_the_index_finds_a_defect_that_is_no_outlier(options, is_found):
     run = start_run(learner_options=options)
     run_idle_rounds(run)
@@ -71,23 +68,13 @@ def test_only_the_index_finds_a_defect_that_is_no_outlier(options, is_found):
     (precision,) = measure_precisions(run, labels)
     assert precision > 0.9 if is_found else precision < 0.3
     assert np.mean(list(map(len, batches))) == pytest.approx(LIMITS.max_count, rel=0.15)
-    assert max(labels[rows].sum() for rows in batches) < 1.5 * LIMITS.class_limit
+    # A threshold's noise and the sampling give one batch's count a deviation of about 8.
+    largest_counts = np.sort([labels[rows].sum() for rows in batches])[-2:]
+    assert largest_counts.mean() < 1.25 * LIMITS.class_limit
 
 
-def test_tests_and_one_class_together_fit_in_the_class_limit():
-    run, test_counts = start_run(), []
-    run_idle_rounds(run)
-    for _ in range(6):
-        run.run_round(LIMITS)
-        test_counts.append(read_section(run.state, RegionTests).rows.planned_counts.sum())
-        class_limit = read_section(run.state, Selection).class_limit
-        assert test_counts[-1] + class_limit == pytest.approx(LIMITS.class_limit)
-    assert 0.4 < max(test_counts) / LIMITS.class_limit <= 0.5
-
-
-@pytest.mark.parametrize("options", [LIMITED, UNLIMITED])
-def test_index_keeps_the_contract_of_a_learner(monkeypatch, options):
-    run = start_run(PerturbedRun, learner_options=options)
+def test_index_keeps_the_contract_of_a_learner(monkeypatch):
+    run = start_run(PerturbedRun)
     names = check_row_independence(monkeypatch, run)
     run_idle_rounds(run)
     for _ in range(6):
@@ -99,9 +86,11 @@ def test_index_keeps_the_contract_of_a_learner(monkeypatch, options):
 
 def test_later_fit_reads_only_new_units_and_finds_their_defect():
     features, labels = draw_pool(2 * UNIT_COUNT, UNIT_COUNT, defect_rate=0.008)
-    run = LearnerRun(features, labels, learner_options=LIMITED)
+    run = LearnerRun(features, labels)
     run.run_round(LIMITS, UNIT_COUNT)
     run_idle_rounds(run, pool_size=UNIT_COUNT)
+    run.run_rounds(9, 0, pool_size=UNIT_COUNT, is_training_round=False, days=1)
+    run_idle_rounds(run, 3, pool_size=UNIT_COUNT)
     first_charge = run.site.public.cohorts.charges[0]
     assert run_idle_rounds(run, 1) == []  # This round admits the new units.
     assert set(run_idle_rounds(run, 12)) == {"index_count", "index_leaves"}
@@ -157,7 +146,7 @@ def test_tests_continue_with_a_new_class_and_end_with_the_option():
 
 @pytest.mark.parametrize(("unit_count", "strategy"), [(8000, "default"), (UNIT_COUNT, "random")])
 def test_small_pool_and_other_strategies_get_no_index(unit_count, strategy):
-    run = LearnerRun(*draw_pool(unit_count), strategy=strategy, learner_options=LIMITED)
+    run = LearnerRun(*draw_pool(unit_count), strategy=strategy)
     run.run_round(LIMITS)
     assert run_idle_rounds(run, 3) == []
     assert not has_section(run.state, IndexFit)

@@ -71,7 +71,8 @@ async def test_picks_whose_slots_are_not_written_yet_are_no_spent_allowance(monk
 
     async def read_status_and_write(store, *arguments):
         site = sites[store]
-        status = await read_status(store, site.participant.log.state, MIDNIGHT, None, None)
+        state = site.participant.log.state
+        status = await read_status(store, site.name, state, MIDNIGHT, None, None)
         counts.append(status.slot_count)
         await write_slots(store, *arguments)
 

@@ -76,10 +76,12 @@ def test_default_strategy_beats_random(directory, default_run):
 def test_default_strategy_beats_random_after_one_day_with_experts_on_call(tmp_path):
     settings = SyntheticSettings(60_000, 30_000, feature_count=32, mean_clip_length=2)
     generate_scenario(tmp_path, settings, AllianceSettings(round_count=48, profile="on-call"))
-    results = [run_day(tmp_path, name, strategy=name) for name in ("default", "random")]
+    # Whether one more class is found on the first day moves a single run by about 0.15.
+    results = [run_day(tmp_path, f"default_{seed}", seed=seed) for seed in range(3)]
+    results.append(run_day(tmp_path, "random", strategy="random"))
     test_set = load_test_set(tmp_path, results[0].scenario)
-    default_quality, random_quality = (
+    *default_qualities, random_quality = (
         evaluate_version(result, result.version_count, test_set).macro_average_precision
         for result in results
     )
-    assert default_quality > random_quality + 0.1
+    assert sum(default_qualities) / len(default_qualities) > random_quality + 0.1

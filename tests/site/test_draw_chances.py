@@ -15,10 +15,11 @@ FILLER_WEIGHTS = np.array([0, 1, 0.2, 0])[GROUPS]
 def test_inverse_probabilities_estimate_the_eligible_units_of_each_group(slot_count, has_fillers):
     generator, totals, trial_count = np.random.default_rng(0), np.zeros((2, 4)), 600
     units = np.arange(len(GROUPS), dtype=np.uint64)
+    zeros = np.zeros((2, len(units)))
     for _ in range(trial_count):
         uniforms, filler_uniforms = generator.random((2, len(units)))
         keys = filler_uniforms / (FILLER_WEIGHTS + 1e-12)
-        chances = UnitChances(units, uniforms, PROBABILITIES, FILLER_WEIGHTS, keys, 0 * units)
+        chances = UnitChances(units, uniforms, PROBABILITIES, FILLER_WEIGHTS, keys, *zeros)
         picks = np.flatnonzero(chances.is_picked)
         fillers = np.setdiff1d(np.flatnonzero(keys < 0.3 * has_fillers), picks)
         drawn = np.append(chances.rank_picks(picks).astype(int), fillers[keys[fillers].argsort()])

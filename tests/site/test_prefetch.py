@@ -43,8 +43,13 @@ async def test_prefetch_changes_no_entry_and_no_pick():
 async def test_prefetch_is_repeated_after_an_erasure_and_not_otherwise(monkeypatch):
     alliance = await create_scheduled_alliance(daily_label_budget=200)
     site = alliance.sites["a"]
+    # While the first batches grow, a round reads the pool only after its label sum.
+    for _ in range(3):
+        await alliance.finish_queues()
+        alliance.time += SECONDS_PER_DAY  # The day's budget is used up.
+        await alliance.run_next_round()
     await alliance.finish_queues()
-    alliance.time += SECONDS_PER_DAY  # The first day's budget is used up.
+    alliance.time += SECONDS_PER_DAY
     monkeypatch.setattr(site.pool, "scan", scan := mock.AsyncMock(wraps=site.pool.scan))
     prefetcher = RoundPrefetcher(site.participant, site.pool, ExactNoise(), lambda: alliance.time)
     for _ in range(2):

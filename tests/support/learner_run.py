@@ -138,6 +138,7 @@ class LearnerRun:
         limits = limits if isinstance(limits, PickLimits) else PickLimits(limits)
         with (
             patch.object(planner, "_plan_draw", lambda state: _create_plan(state, limits)),
+            patch.object(planner, "plan_capacities", lambda *_: None),
             patch.object(planner, "_MIN_PLANNED_SHARE", 0),
             patch.object(validation, "_validate_draw", lambda *_: None),
             patch.object(state_module, "_open_round", _open_round_without_barrier),
@@ -214,7 +215,7 @@ class LearnerRun:
         features = [self._features_by_unit[unit] for unit in labels.units.tolist()]
         vector, charges, _ = sum_labels(state.public, query, labels, features)
         paid = Contribution(labels.units[charges > 0], charges[charges > 0], new_labels)
-        return ExactSum(vector, paid)
+        return ExactSum(query.subtract_thresholds(vector, "a"), paid)
 
 
 def _create_plan(state, limits):

@@ -106,7 +106,11 @@ def upload_frames(site, frame_count, seed):
         site.pool.ingest(create_batch(draw_features(frame_count, FEATURE_COUNT, seed), frame_ids))
 
 
-async def label_queue(site, max_turn_count=None, time=None):
+def _get_label(frame):
+    return int(frame.features[0] > 1)
+
+
+async def label_queue(site, max_turn_count=None, time=None, get_label=_get_label):
     """Take slots as simulated experts, and return the labeled assignments.
 
     Each turn has another expert, so all fit at one `time`, by default that of the last round.
@@ -118,7 +122,7 @@ async def label_queue(site, max_turn_count=None, time=None):
         with contextlib.suppress(EarlyClaimError):
             if not (assignment := await site.queue.claim(expert, time or public.time)):
                 break
-            label = int(assignment.frame.features[0] > 1)
+            label = get_label(assignment.frame)
             labeled.append(await site.queue.save_label(assignment.assignment_id, expert, label))
     return labeled
 

@@ -44,16 +44,6 @@ _WORLD_OPTIONS: OptionTable = {
     "--features": ("feature_count", click.IntRange(8, 4096), None),
     "--frames": ("frames_per_site", click.IntRange(100), "Ordinary frames of each site."),
     "--frame-seconds": ("frame_seconds", FiniteFloatRange(1, 600), "Declared by every site."),
-    "--limited-test-share": (
-        "limited_test_share",
-        FiniteFloatRange(0, 0.95),
-        "The learner option.",
-    ),
-    "--region-test-share": (
-        "region_test_share",
-        FiniteFloatRange(0, 0.6),
-        "The learner option. The index needs 250,000 frames in all.",
-    ),
     "--strategy": ("strategy", click.Choice(["default", "margin"]), None),
 }
 _MEMBERSHIP_OPTIONS: OptionTable = {

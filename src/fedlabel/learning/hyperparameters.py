@@ -90,16 +90,8 @@ class Hyperparameters(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """The units that all sites together fetch from the tails and score with the full model."""
     strata_epoch_count: _Factor = 0.2
     """New strata cost a scan of the pool and one more exchange."""
-    # Off by default: in pools of 250,000 units or more, it finds defects that are not outliers (AP
-    # 0.3 instead of 0), but misses the attribution audit's goal (LEAK-41), and can overrun reply
-    # holds (LEAK-5). Set 0.5 if the sites' frames are alike. See journal/discovery-in-learner.md.
-    limited_test_share: Annotated[float, msgspec.Meta(ge=0, le=0.95)] = 0.0
-    """The most of the class limit that tests of the index's regions take together."""
-    # Off by default: it tests 20 times as many regions, but shows a defect's site if one site has
-    # many harmless clusters of its own (LEAK-41). Set 0.4 if the sites' frames are alike, or that
-    # leak is acceptable. See journal/discovery-in-learner.md.
-    region_test_share: Annotated[float, msgspec.Meta(ge=0, le=0.6)] = 0.0
-    """The most of all picks that tests take instead. If both shares are 0, no index is fitted."""
+    region_test_share: Annotated[float, msgspec.Meta(ge=0, le=0.9)] = 0.7
+    """The most of a batch that tests of the index's regions take. With 0, no index is fitted."""
     # Off by default: smaller first batches save a few hundred labels, but every model comes later.
     # Set it if labels cost more than time. See journal/batch-learner.md.
     ramp_days: Annotated[float, msgspec.Meta(ge=0, le=365)] = 0.0

@@ -51,6 +51,24 @@ class PickLimits(NamedTuple):
         return min(pick_count, self.class_limit)
 
 
+class SiteCapacities(NamedTuple):
+    """The harmless picks that the sites have slots for, beside one class and the ordinary frames.
+
+    The first two fields are for one planned batch with fillers, or for one day with blanks.
+    """
+
+    counts: Mapping[str, float]
+    pick_count: float
+    safe_draw_count: float
+    first_draw_count: float
+    """Any one site has slots for this many picks in every draw, or in the first few."""
+    draw_count: int
+    largest_share: float
+    """The largest site's declared share of the frames."""
+    has_idle_rounds: bool
+    """Whether a day has enough rounds that neither train nor draw for a fit of the index."""
+
+
 class RoundContext(NamedTuple):
     """Public facts about the current round."""
 
@@ -89,6 +107,8 @@ class RoundContext(NamedTuple):
     """The UTC day by the sites' clocks, counted from the Unix epoch."""
     is_staged: bool = False
     """If true, the first `LabelQuery` waits for the tick, so other queries should precede it."""
+    site_capacities: SiteCapacities | None = None
+    """Manual rounds have none, because any one site has slots for all of their picks."""
 
 
 class PickPlan(NamedTuple):
@@ -102,6 +122,8 @@ class PickPlan(NamedTuple):
     """The most picks of one defect class, up to `PickLimits.compute_exclusive_limit`."""
     group_counts: tuple[float, ...] = ()
     """For a `GroupLearner`, the expected picks of each group from group 1 on."""
+    planned_share: float = 1.0
+    """Of `PickLimits.max_count`. A draw waits if `expected_count` is far below that many."""
 
 
 class UnitBatch(NamedTuple):
@@ -184,3 +206,11 @@ class GroupLearner(Protocol):
 
     def compute_pick_groups(self, state: LearnerState, batch: UnitBatch) -> np.ndarray:
         """Return each unit's group. In all but group 0, a site limits its full-weight picks."""
+
+
+@runtime_checkable
+class RankingLearner(Protocol):
+    """A learner that knows which of its picks a site with too many should keep."""
+
+    def compute_pick_ranks(self, state: LearnerState, batch: UnitBatch) -> np.ndarray:
+        """Return values of at least 0. Those of 1 or more precede all others, the highest first."""

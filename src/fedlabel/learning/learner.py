@@ -18,7 +18,7 @@ from fedlabel.core.mechanisms.sums import (
     TailQuery,
 )
 from fedlabel.learning.hyperparameters import parse_hyperparameters
-from fedlabel.learning.index.discovery import TESTED_LABELS_NAME, Discovery
+from fedlabel.learning.index.discovery import Discovery
 from fedlabel.learning.index.fitting import QUERY_PREFIX
 from fedlabel.learning.interface import (
     LabelBatch,
@@ -29,6 +29,7 @@ from fedlabel.learning.interface import (
     RoundContext,
     UnitBatch,
 )
+from fedlabel.learning.label_counts import LabelCounter, restore_query
 from fedlabel.learning.model.classifier import Classifier
 from fedlabel.learning.model.codebook import create_codebook
 from fedlabel.learning.model.components import Components, create_components
@@ -38,8 +39,9 @@ from fedlabel.learning.model.scorer import Scorer
 from fedlabel.learning.plugins import Factory, find_factory
 from fedlabel.learning.search_state import create_searches
 from fedlabel.learning.sections import join_columns, read_section, write_sections
+from fedlabel.learning.selection.concentration import is_growing
 from fedlabel.learning.selection.public_model import PoolSummary
-from fedlabel.learning.selection.selector import Selector
+from fedlabel.learning.selection.selector import MAX_RANK, Selector
 from fedlabel.learning.selection.strata import Strata
 from fedlabel.learning.training import encoder_fitting
 from fedlabel.learning.training.averaging import create_average, read_averaged_components
@@ -68,6 +70,7 @@ class DefaultLearner:
         self._optimizer = Optimizer(settings, parameters)
         self._selector = Selector(settings, parameters)
         self._discovery = Discovery(settings, parameters)
+        self._counter = LabelCounter(settings, self._selector, self._discovery)
 
     def update_state(self, state: LearnerState) -> LearnerState:
         current = state
@@ -99,12 +102,13 @@ class DefaultLearner:
         if fit_query and fit.is_first:
             return [self._set_length(state, fit_query)]
         # After a large batch, picks wait for the new model. A later fit takes one sum in a round.
-        is_waiting = schedule.remaining_step_count and schedule.is_multistep
+        is_waiting = schedule.remaining_step_count > 0 and schedule.is_multistep
         label_query = None
         if schedule.remaining_step_count:
             label_query = self._optimizer.plan_query(state, schedule)
             if read_section(state, Schedule).round_index != context.round_index:
-                label_query = self._discovery.extend_label_query(state, label_query)
+                label_query = self._counter.extend_query(state, context, label_query)
+                is_waiting |= bool(label_query.excess_thresholds) and is_growing(state, context)
         pick_query = None if is_waiting else self._selector.plan_query(state, context)
         if isinstance(pick_query, TailQuery):
             pick_query = self._discovery.extend_tail_query(state, context, pick_query)
@@ -143,9 +147,10 @@ class DefaultLearner:
                 current |= self._restart_training(current)
                 current |= self._install_embedding(current)
         else:
-            changes, limits = self._discovery.plan_tests(state, context)
+            changes, limits, allowed_count = self._discovery.plan_tests(state, context)
             context = context._replace(pick_limits=limits)
-            current = state | changes | self._selector.apply_sum(state, context, query, total)
+            changes |= self._selector.apply_sum(state, context, query, total, allowed_count)
+            current = state | changes
             if fit.is_pending and fit.notice_round_count < 0:
                 current |= write_sections(
                     replace(fit, notice_round_count=ENCODER_NOTICE_ROUNDS - 1)
@@ -186,12 +191,8 @@ class DefaultLearner:
         if read_section(state, EncoderFit).is_first:
             reserve = RESERVED_TRAINING_SHARE * self._settings.training_rho
             batch = batch._replace(remaining_rho=np.maximum(batch.remaining_rho - reserve, 0))
-        if query.name != TESTED_LABELS_NAME:
-            return self._optimizer.compute_vectors(state, query, batch)
-        is_new = batch.versions > read_section(state, Schedule).version
-        counts, batch = self._discovery.compute_label_vectors(state, batch, is_new)
-        query = self._discovery.restore_label_query(query)
-        return [*self._optimizer.compute_vectors(state, query, batch), counts]
+        counts, batch = self._counter.compute_vectors(state, query, batch)
+        return [*self._optimizer.compute_vectors(state, restore_query(query), batch), *counts]
 
     def compute_pick_probabilities(self, state: LearnerState, batch: UnitBatch) -> np.ndarray:
         probabilities = self._selector.compute_probabilities(state, batch)
@@ -201,14 +202,19 @@ class DefaultLearner:
 
     def compute_filler_weights(self, state: LearnerState, batch: UnitBatch) -> np.ndarray:
         weights = self._selector.compute_filler_weights(state, batch)
-        tested = self._discovery.compute_chances(state, batch)
-        weights[tested.rows] = tested.filler_weights
+        weights[self._discovery.compute_chances(state, batch).rows] = 0
         return weights
 
     def compute_pick_groups(self, state: LearnerState, batch: UnitBatch) -> np.ndarray:
         groups = self._selector.compute_pick_groups(state, batch)
         groups[self._discovery.compute_chances(state, batch).rows] = 0
         return groups
+
+    def compute_pick_ranks(self, state: LearnerState, batch: UnitBatch) -> np.ndarray:
+        """A test's label has the largest effect on a sum, so it precedes the strategy's picks."""
+        ranks = self._selector.compute_pick_ranks(state, batch)
+        ranks[self._discovery.compute_chances(state, batch).rows] = MAX_RANK
+        return ranks
 
     def export_classifier(self, state: LearnerState) -> Classifier:
         embedding, components = read_section(state, Embedding), read_averaged_components(state)
@@ -222,9 +228,8 @@ class DefaultLearner:
         pool_count = max(read_section(state, PoolSummary).unit_count, MIN_POOL_COUNT)
         pool_count = max(pool_count, read_section(state, EncoderFit).unit_count)
         can_retire = not read_section(state, EncoderFit).is_first
-        if query.name == TESTED_LABELS_NAME:
-            changes, total = self._discovery.apply_label_sum(state, context, total)
-            state, query = state | changes, self._discovery.restore_label_query(query)
+        changes, total = self._counter.apply_sum(state, context, query, total)
+        state, query = state | changes, restore_query(query)
         # Later label sums would let the picks forget that a named region's component is new.
         if self._optimizer.plan_round(state, context).remaining_step_count == 1:
             state = state | self._discovery.name_regions(state)

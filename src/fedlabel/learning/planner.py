@@ -23,6 +23,7 @@ from fedlabel.core.mechanisms.draw import ConfirmationQuery, DrawQuery, FinalQue
 from fedlabel.core.refusals import require
 from fedlabel.core.state import PublicState, apply_results
 from fedlabel.learning import batching
+from fedlabel.learning.capacities import plan_capacities
 from fedlabel.learning.interface import LearnerState, PickLimits, RoundContext
 from fedlabel.learning.selection.selector import is_pool_empty_since
 from fedlabel.learning.settings import get_learner
@@ -83,6 +84,7 @@ def create_context(state: PublicState) -> RoundContext:
         cohort_rho_left=dict(zip(cohorts.round_indexes.tolist(), cohort_rho.tolist(), strict=True)),
         day=state.budget.day,
         is_staged=federation.timing.has_planned_holds,
+        site_capacities=plan_capacities(federation, state.budget) if current.is_timed else None,
     )
 
 
@@ -132,7 +134,8 @@ def _plan_final_query(state: PublicState, context: RoundContext) -> FinalQuery:
     if plan is None or picks is None or count_expiry_gap_days(state):
         return ConfirmationQuery()
     count = float(picks.expected_count) * plan.pool_share
-    if plan.padding != "none" and count < _MIN_PLANNED_SHARE * plan.pick_count:
+    min_count = _MIN_PLANNED_SHARE * picks.planned_share * plan.pick_count
+    if plan.padding != "none" and count < min_count:
         return ConfirmationQuery()
     day, group_counts = state.budget.day, picks.group_counts if plan.padding == "fillers" else ()
     limits = compute_group_limits(state.get_federation(), plan.class_limit, group_counts)

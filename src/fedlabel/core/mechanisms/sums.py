@@ -10,7 +10,13 @@ from collections.abc import Sequence
 import msgspec
 import numpy as np
 
-from fedlabel.core.accounting import FULL_WEIGHT, MAX_STEP_CHARGE, charge_to_rho, rho_to_charge
+from fedlabel.core.accounting import (
+    FULL_WEIGHT,
+    MAX_STEP_CHARGE,
+    NOISE_STD,
+    charge_to_rho,
+    rho_to_charge,
+)
 from fedlabel.core.contribution import Block, sum_contributions
 from fedlabel.core.federation import Federation
 from fedlabel.core.noise import NoiseSource
@@ -99,6 +105,8 @@ class SampleQuery(_ClippedSum, frozen=True, tag="sample"):
 
     sample_rate: float
     first_round_index: int = 0
+    max_site_value_count: float = 0.0
+    """A public estimate of the most features that one site reads. It sets the reply's hold."""
 
 
 class HistogramQuery(_CountSum, frozen=True, tag="histogram"):
@@ -129,6 +137,13 @@ class TailQuery(_ClippedSum, frozen=True, tag="tail"):
         self.tails.validate()
 
 
+class ExcessThreshold(msgspec.Struct, frozen=True):
+    """A site replaces its value x, in noise units, by `gain * max(0, x - threshold)`."""
+
+    threshold: float
+    gain: float
+
+
 class LabelQuery(_ClippedSum, frozen=True, tag="labels"):
     """Sums over the active labels of closed batches. Each pays for its own vector."""
 
@@ -136,10 +151,28 @@ class LabelQuery(_ClippedSum, frozen=True, tag="labels"):
     """When the round publishes, labels that entered an earlier version are retired for good."""
     max_share: float = 1.0
     """No label pays more than this share of what it has left."""
+    excess_thresholds: tuple[dict[str, ExcessThreshold], ...] = ()
+    """One for each of the last values, by site. A site that has none adds 0 there."""
 
     def validate(self) -> None:
         super().validate()
         require(0 < self.max_share <= 0.99 or self.max_share == 1, "max_share is out of range")
+        items = [item for thresholds in self.excess_thresholds for item in thresholds.values()]
+        is_valid = all(0 <= i.threshold < 2**39 and 0 <= i.gain <= 1 for i in items)
+        is_valid &= len(self.excess_thresholds) <= self.length
+        require(is_valid, "excess_thresholds are out of range")
+
+    def subtract_thresholds(self, vector: np.ndarray, site_name: str) -> np.ndarray:
+        """Apply `excess_thresholds` to the sum of all of a site's labels.
+
+        No difference between two sums grows, so the labels' charges still bound their effect.
+        """
+        result = vector.copy()
+        for index, thresholds in enumerate(self.excess_thresholds, -len(self.excess_thresholds)):
+            item = thresholds.get(site_name, ExcessThreshold(0, 0))
+            excess = max(0, int(vector[index]) - int(NOISE_STD * item.threshold))
+            result[index] = excess * int(FULL_WEIGHT * item.gain) // FULL_WEIGHT
+        return result
 
     def compute_vector(
         self,

@@ -19,8 +19,8 @@ AXIS_BANDS = np.repeat([0, 1, 2], [64, 352, 96])
 STEP_COUNT = 10
 SCORE_EDGES = np.array([2.5, 3, 3.5, 4, 4.5, 5, 6, 7, 9])
 """A score is a cosine, as a standard normal deviate of a uniform direction."""
-_MIN_SCORE_RANGE = (2.0, 3.0)
-"""A unit's weight rises from 0 at this score to 1 a deviation later, in the first and last step."""
+_RELAXATION = 0.4
+"""A unit omits this share of its component along the axis, so that the axis turns faster."""
 _MOMENTUM = 0.6
 _SIGNIFICANCE = 2.0
 _MIN_BACKGROUND_SHARE = 0.02
@@ -55,22 +55,19 @@ def convert_to_scores(cosines: np.ndarray, direction_count: int) -> np.ndarray:
     return np.asarray(np.sqrt(-max(direction_count - 1.5, 1) * logs))
 
 
-def _assign_axes(
-    sums: np.ndarray, residuals: Residuals
-) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
-    """Return each unit's axis, its score, and whether it lies at the negative end."""
+def _assign_axes(sums: np.ndarray, residuals: Residuals) -> tuple[np.ndarray, np.ndarray]:
+    """Return each unit's axis, and its cosine there."""
     leaves = Leaves(normalize_rows(sums), AXIS_BANDS, np.zeros(len(sums)))
     axes, cosines = find_leaves(leaves, residuals, is_two_sided=True)
-    return np.maximum(axes, 0), convert_to_scores(cosines, sums.shape[1]), cosines < 0
+    return np.maximum(axes, 0), cosines
 
 
 def compute_step_vectors(
-    sums: np.ndarray, step_index: int, amplitudes: np.ndarray, residuals: Residuals
+    sums: np.ndarray, amplitudes: np.ndarray, residuals: Residuals
 ) -> IndexedRows:
-    axes, scores, _ = _assign_axes(sums, residuals)
-    min_score = np.interp(step_index, (0, STEP_COUNT - 1), _MIN_SCORE_RANGE)
-    weights = amplitudes * np.clip(scores - min_score, 0, 1)
-    return IndexedRows(axes, weights[:, None] * residuals.directions, len(sums))
+    axes, cosines = _assign_axes(sums, residuals)
+    rows = residuals.directions - _RELAXATION * cosines[:, None] * normalize_rows(sums)[axes]
+    return IndexedRows(axes, amplitudes[:, None] * normalize_rows(rows), len(sums))
 
 
 def apply_step_sum(sums: np.ndarray, total: np.ndarray) -> np.ndarray:
@@ -81,9 +78,9 @@ def compute_histogram_vectors(
     sums: np.ndarray, amplitudes: np.ndarray, residuals: Residuals
 ) -> IndexedRows:
     """Count the units by axis, end and score."""
-    axes, scores, is_negative = _assign_axes(sums, residuals)
-    bins = np.searchsorted(SCORE_EDGES, scores, "right") - 1
-    indices = (2 * axes + is_negative) * len(SCORE_EDGES) + np.maximum(bins, 0)
+    axes, cosines = _assign_axes(sums, residuals)
+    bins = np.searchsorted(SCORE_EDGES, convert_to_scores(cosines, sums.shape[1]), "right") - 1
+    indices = (2 * axes + (cosines < 0)) * len(SCORE_EDGES) + np.maximum(bins, 0)
     rows = (amplitudes * (bins >= 0))[:, None]
     return IndexedRows(indices, rows, 2 * len(sums) * len(SCORE_EDGES))
 

@@ -9,7 +9,6 @@ from msgspec.structs import replace
 from fedlabel.core.contribution import Block, IndexedRows
 from fedlabel.core.mechanisms.sums import (
     CountQuery,
-    LabelQuery,
     LearnerQuery,
     SampleQuery,
     TailQuery,
@@ -17,9 +16,9 @@ from fedlabel.core.mechanisms.sums import (
 )
 from fedlabel.learning.hyperparameters import Hyperparameters
 from fedlabel.learning.index import fitting, surveys, testing
-from fedlabel.learning.index.evidence import FIRST_PICK_COUNT
 from fedlabel.learning.index.fitting import QUERY_PREFIX, IndexFit
 from fedlabel.learning.index.pseudo_labels import add_pseudo_labels
+from fedlabel.learning.index.region_cache import get_regions
 from fedlabel.learning.index.regions import RegionTable
 from fedlabel.learning.index.testing import RegionTests
 from fedlabel.learning.interface import (
@@ -35,19 +34,19 @@ from fedlabel.learning.model.components import Components
 from fedlabel.learning.model.embedding import Embedding, embed_features
 from fedlabel.learning.model.region_map import (
     RegionMap,
-    assign_regions,
     compute_listing_rates,
     look_up_regions,
 )
 from fedlabel.learning.sections import has_section, read_section, select_rows, write_sections
+from fedlabel.learning.selection import concentration
 from fedlabel.learning.selection.public_model import PoolSummary
 from fedlabel.learning.selection.strata import Strata
 from fedlabel.learning.selection.tails import TailSample
 from fedlabel.learning.training.statistics import Statistics
 
-TESTED_LABELS_NAME = "tested_labels"
 LABEL_SHARE = 0.75
 """A test's label spends this share of its budget on the count of its region and class."""
+_NORMAL_LABEL_SHARE = LABEL_SHARE - concentration.MAX_COUNT_SHARE
 ENCODER_FACTOR = 0.3
 """Of an encoder fit's budget, if its units are numerous enough to pay for an index too."""
 _MAX_NARROW_FEATURE_COUNT = 64
@@ -55,8 +54,6 @@ _POOL_COUNT_NAME = QUERY_PREFIX + "pool"
 """It comes with each survey, since the last histogram may predate an admission."""
 _FETCHED_COUNT = 40
 """The units of a tested region from which a draw picks."""
-_FIRST_TEST_PRIORITY = 30
-"""A site with too many picks cuts ordinary ones, then unlimited first tests, then the others."""
 
 
 class TestChances(NamedTuple):
@@ -64,7 +61,6 @@ class TestChances(NamedTuple):
 
     rows: np.ndarray
     probabilities: np.ndarray
-    filler_weights: np.ndarray
 
 
 class Discovery:
@@ -73,11 +69,9 @@ class Discovery:
     def __init__(self, settings: LearnerSettings, parameters: Hyperparameters) -> None:
         self._settings = settings
         self._parameters = parameters
-        self._is_limited = not parameters.region_test_share
-        """Otherwise a site may lack slots for the tests, and cut them."""
-        has_tests = parameters.region_test_share or parameters.limited_test_share
-        self._is_enabled = bool(has_tests) and settings.strategy == "default"
-        self._label_amplitude = math.sqrt(2 * LABEL_SHARE * settings.training_rho)
+        self._is_enabled = parameters.region_test_share > 0 and settings.strategy == "default"
+        self._label_shares = np.full(settings.class_count, LABEL_SHARE)
+        self._label_shares[0] = _NORMAL_LABEL_SHARE
 
     def get_encoder_factor(self, state: LearnerState, unit_count: float) -> float:
         """A first encoder of many features needs its whole budget. The index then starts later."""
@@ -160,32 +154,27 @@ class Discovery:
             return write_sections(tests)
         return write_sections(testing.add_surveys(tests, table, added, has_units))
 
-    def extend_label_query(self, state: LearnerState, query: LabelQuery) -> LabelQuery:
-        """Let a round's first label sum also count the labels of the tests."""
-        if not self._has_active_tests(state):
-            return query
-        share = 1 - (1 - query.max_share) * (1 - LABEL_SHARE)
-        return replace(query, name=TESTED_LABELS_NAME, max_share=share)
-
-    def restore_label_query(self, query: LabelQuery) -> LabelQuery:
-        """The inverse of `extend_label_query`, up to the name."""
-        return replace(query, max_share=1 - (1 - query.max_share) / (1 - LABEL_SHARE))
+    def mark_test_labels(self, state: LearnerState, batch: LabelBatch) -> np.ndarray:
+        """Mark the normal labels that have paid for the count of their region."""
+        max_rho = (1.001 - _NORMAL_LABEL_SHARE) * self._settings.training_rho
+        is_marked = batch.remaining_rho < max_rho
+        if not self._has_table(state):
+            return np.zeros_like(is_marked)
+        regions = read_section(state, RegionTests).rows.surveys.regions
+        is_marked[is_marked] = _find_positions(state, regions, batch.features[is_marked]) >= 0
+        return np.asarray(is_marked)
 
     def compute_label_vectors(
         self, state: LearnerState, batch: LabelBatch, is_new: np.ndarray
     ) -> tuple[IndexedRows, LabelBatch]:
-        """Also return `batch` with the budgets that are left.
-
-        Only limited tests count normal labels, whose shortfall would show that a site cuts tests.
-        """
+        """Also return `batch` with the budgets that are left. An import is no random sample."""
         rows, class_count = read_section(state, RegionTests).rows, self._settings.class_count
-        is_new = is_new & ((batch.labels > 0) | self._is_limited)
+        is_new = is_new & batch.is_drawn
         positions = np.full(len(is_new), -1)
         positions[is_new] = _find_positions(state, rows.surveys.regions, batch.features[is_new])
         is_counted = (positions >= 0) & rows.is_active[positions]
-        rho = (
-            is_counted * LABEL_SHARE * np.minimum(batch.remaining_rho, self._settings.training_rho)
-        )
+        rho = np.minimum(batch.remaining_rho, self._settings.training_rho)
+        rho *= is_counted * self._label_shares[batch.labels]
         block = IndexedRows(
             is_counted * (positions * class_count + batch.labels),
             np.sqrt(2 * rho)[:, None],
@@ -199,13 +188,13 @@ class Discovery:
         """Read the end of `total`, and also return the rest."""
         tests, class_count = read_section(state, RegionTests), self._settings.class_count
         total, counts = np.split(total, [-len(tests.rows.is_active) * class_count])
+        amplitudes = np.sqrt(2 * self._settings.training_rho * self._label_shares)
         tests = testing.apply_label_counts(
             tests,
             read_section(state, RegionTable),
             context,
-            counts.reshape(-1, class_count) / self._label_amplitude,
-            self._settings.noise_std / self._label_amplitude,
-            has_normal_counts=self._is_limited,
+            counts.reshape(-1, class_count) / amplitudes,
+            self._settings.noise_std / amplitudes[-1],
         )
         return write_sections(tests), total
 
@@ -222,24 +211,30 @@ class Discovery:
 
     def plan_tests(
         self, state: LearnerState, context: RoundContext
-    ) -> tuple[LearnerState, PickLimits]:
-        """Also return the limits that are left for the strategy's picks."""
+    ) -> tuple[LearnerState, PickLimits, float]:
+        """Also return the limits and the allowed count that are left for the strategy's picks."""
         limits = context.pick_limits
+        share = self._parameters.region_test_share
+        strategy_count, test_count = concentration.compute_allowed_counts(state, context, share)
         if not self._has_table(state):
-            return {}, limits
+            changes = concentration.record_plan(state, context, strategy_count, 0)
+            return changes, limits, strategy_count
         tests, class_count = testing.plan_tests(
             read_section(state, RegionTests),
             read_section(state, RegionTable),
             read_section(state, Components),
             context,
-            self._parameters,
+            share * test_count,
             _get_pool_count(state),
         )
-        max_count = limits.max_count - math.ceil(tests.rows.planned_counts.sum() - 1e-3)
+        count = tests.rows.planned_counts.sum()
         limits = limits._replace(
-            max_count=max(max_count, 1), class_limit=limits.class_limit - class_count
+            max_count=max(limits.max_count - math.ceil(count - 1e-3), 1),
+            class_limit=limits.class_limit - class_count,
         )
-        return write_sections(tests), limits
+        strategy_count *= 1 - count / test_count
+        changes = concentration.record_plan(state, context, strategy_count, count)
+        return changes | write_sections(tests), limits, strategy_count
 
     def extend_tail_query(
         self, state: LearnerState, context: RoundContext, query: TailQuery
@@ -260,15 +255,15 @@ class Discovery:
         return batch._replace(remaining_rho=batch.remaining_rho * (positions < 0))
 
     def extend_picks(self, state: LearnerState, plan: PickPlan, max_count: int) -> PickPlan:
-        if not self._has_active_tests(state):
+        if not self.has_active_tests(state):
             return plan
         tests = read_section(state, RegionTests)
         count = min(plan.expected_count + float(tests.rows.planned_counts.sum()), max_count)
         return plan._replace(tails=_add_tested_regions(plan.tails, tests), expected_count=count)
 
     def compute_chances(self, state: LearnerState, batch: UnitBatch) -> TestChances:
-        if not self._has_active_tests(state):
-            return TestChances(np.zeros(0, np.int64), np.zeros(0), np.zeros(0))
+        if not self.has_active_tests(state):
+            return TestChances(np.zeros(0, np.int64), np.zeros(0))
         tests, region_map = read_section(state, RegionTests), self.get_region_map(state)
         positions = _find_positions(state, tests.rows.surveys.regions, batch.features)
         rows = np.flatnonzero((positions >= 0) & tests.rows.is_active[positions])
@@ -279,15 +274,12 @@ class Discovery:
         unit_counts = tests.pool_count * tests.rows.surveys.shares[positions[rows]] * listing_rates
         embedded = embed_features(read_section(state, Embedding), features)
         is_explained = surveys.mark_explained_rows(read_section(state, Components), embedded)
-        probabilities = np.minimum(pick_counts / unit_counts, 1) * ~is_explained
-        is_expendable = (pick_counts <= FIRST_PICK_COUNT) & (not self._is_limited)
-        weights = probabilities * is_expendable / _FIRST_TEST_PRIORITY
-        return TestChances(rows, probabilities, weights)
+        return TestChances(rows, np.minimum(pick_counts / unit_counts, 1) * ~is_explained)
 
     def _has_table(self, state: LearnerState) -> bool:
         return self._is_enabled and has_section(state, RegionTable)
 
-    def _has_active_tests(self, state: LearnerState) -> bool:
+    def has_active_tests(self, state: LearnerState) -> bool:
         return self._has_table(state) and bool(
             read_section(state, RegionTests).rows.is_active.any()
         )
@@ -318,7 +310,7 @@ def _get_pool_count(state: LearnerState) -> float:
 
 def _find_positions(state: LearnerState, regions: np.ndarray, features: np.ndarray) -> np.ndarray:
     region_map = read_section(state, RegionTable).region_map
-    return look_up_regions(regions, assign_regions(region_map, features))
+    return look_up_regions(regions, get_regions(region_map, features))
 
 
 def _add_tested_regions(tails: Tails, tests: RegionTests) -> Tails:

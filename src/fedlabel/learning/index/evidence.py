@@ -8,14 +8,13 @@ import numpy as np
 PURITIES = np.array([0.2, 0.55, 0.9])
 """The hypotheses about a region: this share of its units has one class, and the rest is normal."""
 FIRST_PICK_COUNT, FOLLOW_UP_PICK_COUNT = 3.0, 9.0
-MIN_PROBABILITY = 0.003
+MIN_PROBABILITY = 0.002
 """A region that is less likely to hold a defect is not tested."""
 _NAMING_PROBABILITY = 0.97
 _PURITY_PRIORS = np.array([0.3, 0.3, 0.4])
 _FOLLOW_UP_PROBABILITY = 0.2
 _ERROR_RATE = 0.02
 _MAX_LABEL_COUNT = 64
-_MAX_EXCESS_STDS = 4
 _NEIGHBOUR_COSINE = 0.75
 """Between the means of two regions that may hold the same unknown class."""
 _MIN_PICK_COUNT = 0.5
@@ -35,20 +34,14 @@ def _compute_count_likelihoods(counts: np.ndarray, means: np.ndarray, std: float
 
 
 def compute_log_likelihoods(
-    pick_counts: np.ndarray, label_counts: np.ndarray, count_std: float, has_normal_counts: bool
+    pick_counts: np.ndarray, label_counts: np.ndarray, count_std: float
 ) -> np.ndarray:
-    """`label_counts` has a row for each region, with a noisy count for each class.
-
-    Far more labels than picks are an import, which is no random sample, and give no evidence.
-    """
+    """`label_counts` has a row for each region, with a noisy count for each class."""
     means, counts = pick_counts[:, None, None], label_counts[..., None]
     purities = np.append(_ERROR_RATE / (label_counts.shape[1] - 1), PURITIES)
     logs = _compute_count_likelihoods(counts[:, 1:], means * purities, count_std)
-    if has_normal_counts:
-        logs += _compute_count_likelihoods(counts[:, :1], means * (1 - purities), count_std)
-    max_counts = pick_counts + _MAX_EXCESS_STDS * np.sqrt(pick_counts + count_std**2)
-    is_sample = label_counts.max(axis=1) < max_counts
-    return np.asarray((logs[..., 1:] - logs[..., :1]) * is_sample[:, None, None])
+    logs += _compute_count_likelihoods(counts[:, :1], means * (1 - purities), count_std)
+    return np.asarray(logs[..., 1:] - logs[..., :1])
 
 
 def compute_posteriors(prior_odds: np.ndarray, log_likelihoods: np.ndarray) -> np.ndarray:
@@ -64,7 +57,8 @@ def estimate_named_purities(posteriors: np.ndarray) -> np.ndarray:
 
 
 def compute_priorities(posteriors: np.ndarray) -> np.ndarray:
-    return np.asarray(posteriors.sum(axis=(1, 2)))
+    """Weigh the probabilities by the squared purity, with which a test's evidence grows."""
+    return np.asarray(posteriors.sum(axis=1) @ PURITIES**2 / (_PURITY_PRIORS @ PURITIES**2))
 
 
 def plan_picks(
@@ -80,7 +74,7 @@ def plan_picks(
     counts = np.zeros(len(priorities))
     first_limit = max(class_limit / 2, min(class_limit, FIRST_PICK_COUNT))
     for row in np.argsort(-priorities, kind="stable")[: np.sum(priorities > MIN_PROBABILITY)]:
-        is_follow_up = priorities[row] > _FOLLOW_UP_PROBABILITY
+        is_follow_up = posteriors[row].sum() > _FOLLOW_UP_PROBABILITY
         count = min(
             FOLLOW_UP_PICK_COUNT if is_follow_up else FIRST_PICK_COUNT,
             max_count - counts.sum(),

@@ -22,8 +22,11 @@ QUERY_PREFIX = "index_"
 MIN_FIT_COUNT = 250_000
 """A leaf needs 100 to 200 units of its defect within one fit."""
 SUFFICIENT_FIT_COUNT = 2_000_000
-FIT_GROWTH = 0.7
-"""A fit is due with that many unread units, or with this multiple of the units already read."""
+FIT_GROWTH = 3
+"""A fit is due with that many unread units, or with this multiple of the last fit's."""
+_MAX_INTERVAL_SHARE = 0.3
+"""Of a unit's lifetime. After that, `MIN_FIT_COUNT` suffices. One large fit finds rarer defects
+than several small ones."""
 FIT_SHARE = 0.7
 """Of the statistics budget. The encoder and the histograms need the rest."""
 _MIN_FIT_SHARE = 0.35
@@ -34,6 +37,12 @@ _CELL_SHARE, _HISTOGRAM_SHARE = 0.15, 0.12
 _MAX_CELL_SAMPLE_COUNT = cells.MAX_CELL_COUNT * cells.MIN_CELL_UNIT_COUNT
 _MAX_SAMPLE_VALUES = 2**29
 """The features that all sites together fetch for one sum."""
+_HELD_VALUE_COUNT = 2**26
+"""A site's hold for this many ends before the tick. Any site has time for a sample of this size."""
+_SITE_SHARE_FACTOR = 2
+"""In a larger sample, a site has time for this multiple of the largest declared share."""
+_MIN_HELD_FEATURE_COUNT = 48
+"""A unit with fewer features takes about as long."""
 _COVERAGE_SIGNAL = 20
 """The expected count of a sum's units, in noise standard deviations."""
 _MAX_COVERAGE_SHARE = 0.05
@@ -61,15 +70,17 @@ class IndexFit(msgspec.Struct, frozen=True):
     unit_count: float = 0.0
     """A noisy count of the units that the fit reads."""
     fitted_count: float = 0.0
-    """The same for all completed fits with the cells of `draft`."""
+    fitted_age_days: float = 0.0
+    """`unit_count` of the last completed fit, and `RoundContext.age_days` at its end."""
     completed_count: int = 0
-    """The number of those fits."""
+    """The number of completed fits with the cells of `draft`."""
     first_round_index: int = 0
     """No completed fit has read the cohorts from this round on."""
     admission_round_index: int = -1
     """The newest cohort at the last count."""
     age_days: float = 0.0
     """`RoundContext.age_days` when the cells were started."""
+    max_sample_count: float = 0.0
 
 
 def create_index_fit(embedding: Embedding, sample_count: float = 0) -> IndexFit:
@@ -78,8 +89,21 @@ def create_index_fit(embedding: Embedding, sample_count: float = 0) -> IndexFit:
     return IndexFit(table, axes.create_axis_sums(embedding.direction_count))
 
 
-def _count_sampled_units(fit: IndexFit, settings: LearnerSettings, step_index: int) -> float:
-    count = min(fit.unit_count, _MAX_SAMPLE_VALUES / settings.feature_count)
+def _get_site_share(context: RoundContext) -> float:
+    capacities = context.site_capacities
+    return min(_SITE_SHARE_FACTOR * capacities.largest_share, 1) if capacities else 1
+
+
+def _choose_sample_count(settings: LearnerSettings, context: RoundContext) -> float:
+    """Without idle rounds, a step must not delay its round."""
+    if context.site_capacities and not context.site_capacities.has_idle_rounds:
+        width = max(settings.feature_count, _MIN_HELD_FEATURE_COUNT)
+        return _HELD_VALUE_COUNT / _get_site_share(context) / width
+    return _MAX_SAMPLE_VALUES / settings.feature_count
+
+
+def _count_sampled_units(fit: IndexFit, step_index: int) -> float:
+    count = min(fit.unit_count, fit.max_sample_count)
     return min(count, _MAX_CELL_SAMPLE_COUNT) if step_index < _FIRST_AXIS_STEP else count
 
 
@@ -99,21 +123,27 @@ def plan_query(
             return None
         rho = COUNT_SHARE * settings.statistics_rho
         return CountQuery(QUERY_PREFIX + "count", rho, first_round)
+    is_busy = context.is_training_round or context.pick_limits.max_count
+    if is_busy and context.site_capacities and context.site_capacities.has_idle_rounds:
+        return None
     # An abort reverts `fit.rho_left`, but not the charges.
     budgets = [rho for key, rho in context.cohort_rho_left.items() if key >= fit.first_round_index]
     rho = min(fit.rho_left, min(budgets) - _RESERVE_SHARE * settings.statistics_rho)
     rho *= _STEP_SHARES[fit.step_index] / sum(_STEP_SHARES[fit.step_index :])
     rho = max(rho, COUNT_SHARE * settings.statistics_rho)
     name = QUERY_PREFIX + ("cells" if fit.step_index < _FIRST_AXIS_STEP else "leaves")
-    rate = _count_sampled_units(fit, settings, fit.step_index) / fit.unit_count
-    return SampleQuery(name, rho, 0, rate, fit.first_round_index)
+    count = _count_sampled_units(fit, fit.step_index)
+    value_count = count * max(settings.feature_count, _MIN_HELD_FEATURE_COUNT)
+    value_count = max(_get_site_share(context) * value_count, min(value_count, _HELD_VALUE_COUNT))
+    rate = count / fit.unit_count
+    return SampleQuery(name, rho, 0, rate, fit.first_round_index, float(value_count))
 
 
 def _compute_amplitudes(
     fit: IndexFit, settings: LearnerSettings, rho: float
 ) -> tuple[float, float]:
     """Divide `rho` between a step's vector and the count of its units."""
-    count = _count_sampled_units(fit, settings, fit.step_index)
+    count = _count_sampled_units(fit, fit.step_index)
     square = min(
         (_COVERAGE_SIGNAL * settings.noise_std / count) ** 2, 2 * _MAX_COVERAGE_SHARE * rho
     )
@@ -133,8 +163,7 @@ def compute_vectors(
     amplitudes = amplitude * ~regions.mark_known_units(fit.draft, residuals)
     if fit.step_index == _HISTOGRAM_STEP:
         return [axes.compute_histogram_vectors(fit.axis_sums, amplitudes, residuals), counts]
-    step_index = fit.step_index - _FIRST_AXIS_STEP
-    return [axes.compute_step_vectors(fit.axis_sums, step_index, amplitudes, residuals), counts]
+    return [axes.compute_step_vectors(fit.axis_sums, amplitudes, residuals), counts]
 
 
 def apply_count(
@@ -148,7 +177,9 @@ def apply_count(
     """Start a fit if enough units are unread."""
     amplitude = math.sqrt(2 * query.rho)
     fit = replace(fit, admission_round_index=context.admission_round_index)
-    required_count = np.clip(FIT_GROWTH * fit.fitted_count, MIN_FIT_COUNT, SUFFICIENT_FIT_COUNT)
+    elapsed_share = (context.age_days - fit.fitted_age_days) / settings.unit_lifetime_days
+    required_count = FIT_GROWTH * fit.fitted_count * (elapsed_share < _MAX_INTERVAL_SHARE)
+    required_count = min(max(required_count, MIN_FIT_COUNT), SUFFICIENT_FIT_COUNT)
     if total.item() < max(required_count * amplitude, _COVERAGE_SIGNAL * settings.noise_std):
         return fit
     fit = replace(
@@ -158,22 +189,21 @@ def apply_count(
         rho_left=FIT_SHARE * settings.statistics_rho,
         unit_count=total.item() / amplitude,
         first_round_index=query.first_round_index,
+        max_sample_count=_choose_sample_count(settings, context),
     )
     is_expired = context.age_days - fit.age_days >= settings.unit_lifetime_days
     if fit.completed_count and not is_expired and len(fit.draft.shares) < MAX_REGION_COUNT:
         return fit
-    new = create_index_fit(embedding, _count_sampled_units(fit, settings, 0))
+    new = create_index_fit(embedding, _count_sampled_units(fit, 0))
     fit = replace(fit, draft=new.draft, axis_sums=new.axis_sums)
-    return replace(
-        fit, step_index=0, fitted_count=0.0, completed_count=0, age_days=context.age_days
-    )
+    return replace(fit, step_index=0, completed_count=0, age_days=context.age_days)
 
 
 def apply_step_sum(
     fit: IndexFit, settings: LearnerSettings, context: RoundContext, rho: float, total: np.ndarray
 ) -> IndexFit:
     amplitude, count_amplitude = _compute_amplitudes(fit, settings, rho)
-    sample_count, step_index = _count_sampled_units(fit, settings, fit.step_index), fit.step_index
+    sample_count, step_index = _count_sampled_units(fit, fit.step_index), fit.step_index
     if total[-1] < _MIN_COVERAGE * sample_count * count_amplitude:
         return replace(fit, step_index=-1, admission_round_index=context.admission_round_index)
     total, draft = total[:-1] / settings.noise_std, fit.draft
@@ -194,7 +224,8 @@ def apply_step_sum(
         draft=regions.add_leaves(draft, excesses, sample_count),
         step_index=-1,
         is_pending=True,
-        fitted_count=fit.fitted_count + fit.unit_count,
+        fitted_count=fit.unit_count,
+        fitted_age_days=context.age_days,
         completed_count=fit.completed_count + 1,
         first_round_index=context.admission_round_index + 1,
     )

@@ -6,7 +6,6 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from fedlabel.learning.hyperparameters import Hyperparameters
 from fedlabel.learning.index import evidence, surveys
 from fedlabel.learning.index.regions import RegionTable
 from fedlabel.learning.index.surveys import Surveys
@@ -17,9 +16,7 @@ from fedlabel.learning.model.region_map import MAX_REGION_COUNT
 from fedlabel.learning.sections import join_rows, select_rows
 
 _CLASS_LIMIT_SHARE = 0.6
-"""With `region_test_share`, tests may expect this share of the limit of one class."""
-_MAX_PICK_SHARE = 0.4
-"""Of a batch, for limited tests. Manual rounds have no class limit."""
+"""Tests may expect this share of the limit of one class."""
 _PRIOR_NAMED_COUNT = 2.0
 
 
@@ -146,7 +143,7 @@ def plan_tests(
     table: RegionTable,
     components: Components,
     context: RoundContext,
-    parameters: Hyperparameters,
+    max_count: float,
     pool_count: float,
 ) -> tuple[RegionTests, float]:
     """Set the picks of the next draw. Also return what they take from the class limit."""
@@ -158,19 +155,11 @@ def plan_tests(
     # The picks go to the strategy in proportion to the components that it has found by itself.
     found_count = max(tests.named_count, int(components.is_confirmed.sum()))
     share = (tests.named_count + 1) / (found_count + 1)
-    limit = limits.compute_exclusive_limit(limits.max_count)
-    if parameters.region_test_share:
-        max_count = share * parameters.region_test_share * limits.max_count
-        class_limit = _CLASS_LIMIT_SHARE * limit
-    else:
-        share *= parameters.limited_test_share
-        max_count = class_limit = share * min(limit, _MAX_PICK_SHARE * limits.max_count)
+    class_limit = _CLASS_LIMIT_SHARE * limits.compute_exclusive_limit(limits.max_count)
     directions = normalize_rows(rows.surveys.means.astype(np.float64))
-    counts = evidence.plan_picks(posteriors, directions, max_count, class_limit)
+    counts = evidence.plan_picks(posteriors, directions, share * max_count, class_limit)
     tests = replace(tests, rows=replace(rows, planned_counts=counts), pool_count=pool_count)
-    # Limited tests count as one class, because one site may hold all of their regions.
-    purities = posteriors @ evidence.PURITIES if parameters.region_test_share else 1 + 0 * counts
-    return tests, float(np.max(counts @ purities))
+    return tests, float(np.max(counts @ (posteriors @ evidence.PURITIES)))
 
 
 def apply_label_counts(
@@ -179,7 +168,6 @@ def apply_label_counts(
     context: RoundContext,
     label_counts: np.ndarray,
     count_std: float,
-    has_normal_counts: bool,
 ) -> RegionTests:
     """`label_counts` has a row for each surveyed region. Picks planned in this round stay."""
     if context.assigned_estimate > tests.assigned_estimate:
@@ -188,7 +176,7 @@ def apply_label_counts(
     is_new = is_drawn & ~rows.log_likelihoods.any(axis=(1, 2))
     log_likelihoods = rows.log_likelihoods.copy()
     log_likelihoods[is_drawn] += evidence.compute_log_likelihoods(
-        rows.drawn_counts[is_drawn], label_counts[is_drawn], count_std, has_normal_counts
+        rows.drawn_counts[is_drawn], label_counts[is_drawn], count_std
     )
     return replace(
         tests,

@@ -26,8 +26,13 @@ from fedlabel.learning.model.embedding import Embedding
 from fedlabel.learning.rates import compute_counted_share, update_rates
 from fedlabel.learning.search_state import read_searches
 from fedlabel.learning.sections import read_section, write_sections
-from fedlabel.learning.selection import calibration, pool_summary, tails
+from fedlabel.learning.selection import calibration, concentration, pool_summary, tails
 from fedlabel.learning.selection.calibration import Groups
+from fedlabel.learning.selection.default_strategy import (
+    FILLER_LOGIT,
+    FILLER_STDS,
+    OUTLIER_QUANTILE,
+)
 from fedlabel.learning.selection.public_model import PoolSummary, PublicModel
 from fedlabel.learning.selection.score_cache import ScoreCache
 from fedlabel.learning.selection.strata import Strata
@@ -40,6 +45,9 @@ MAX_UNRESOLVED_SHARE = 0.4
 """The calibration is repeated while more picks have an imprecise threshold."""
 MIN_REMAINING_UNIT_COUNT = 60
 """Five times the noise of a calibration. A pool with fewer units counts as used up."""
+MAX_RANK = 100.0
+_MAX_GROUP_FACTOR = 1.5
+"""Of the class limit. If one site may hold a whole group, it must stay below the group's cut."""
 _RAMP_START_SHARE = 0.3
 _MAX_ORDINARY_FACTOR = 3
 """Bounds the units that are fetched for the fillers of a tiny site, relative to all others."""
@@ -71,6 +79,7 @@ class Selection(msgspec.Struct, frozen=True):
     histogram_round_index: int = -1
     detection_day: int = 0
     """`RoundContext.day` at the last calibration that noise alone could not explain."""
+    planned_share: float = 1.0
 
 
 class Selector:
@@ -168,10 +177,17 @@ class Selector:
         return calibration.compute_vectors(groups, self._settings, scores, batch.remaining_rho)
 
     def apply_sum(
-        self, state: LearnerState, context: RoundContext, query: LearnerQuery, total: np.ndarray
+        self,
+        state: LearnerState,
+        context: RoundContext,
+        query: LearnerQuery,
+        total: np.ndarray,
+        allowed_count: float,
     ) -> LearnerState:
+        """The sites have slots for `allowed_count` picks, if they are as concentrated as before."""
         selection, pool = read_section(state, Selection), read_section(state, PoolSummary)
-        count = self._choose_pick_count(context)
+        full_count = self._choose_pick_count(context)
+        count = min(full_count, allowed_count)
         admission_index = context.admission_round_index
         class_limit = context.pick_limits.compute_exclusive_limit(count)
         if isinstance(query, HistogramQuery):
@@ -198,8 +214,14 @@ class Selector:
             return write_sections(replace(selection, cluster_admission_index=admission_index), pool)
         model = _read_model(state)
         if not context.assigned_estimate:
-            model = model._replace(pick_rates=np.zeros(0))
+            # A reduced first batch measures the concentration, so it has all groups of later ones.
+            model = model._replace(pick_rates=np.ones(int(count < full_count)))
         targets = self._strategy.allocate_picks(model, count, class_limit)
+        if concentration.has_excess(state, context):
+            targets = np.append(targets[0], targets[1:].clip(max=_MAX_GROUP_FACTOR * class_limit))
+            count = max(targets.sum(), 1)
+        elif not model.components.is_confirmed.any():  # Ordinary frames then change no sum.
+            targets, count = np.append(targets[0] + full_count - count, targets[1:]), full_count
         groups = calibration.resize_groups(selection.groups, len(targets))
         is_repeated = selection.round_index == context.round_index
         earlier_counts = np.maximum(groups.uncounted_counts - is_repeated * groups.pick_counts, 0)
@@ -212,6 +234,7 @@ class Selector:
             components=model.components,
             groups=replace(groups, uncounted_counts=earlier_counts + groups.pick_counts),
             class_limit=class_limit,
+            planned_share=count / full_count,
             round_index=context.round_index,
             calibration_count=1 + is_repeated * selection.calibration_count,
         )
@@ -226,7 +249,15 @@ class Selector:
         if not (selection.has_units or context.assigned_estimate or has_fit):
             return None
         limit, group_counts = min(count, selection.class_limit), selection.groups.pick_counts[1:]
-        return PickPlan(sample.tails, count, sample.counts, limit, tuple(group_counts.tolist()))
+        counts = tuple(group_counts.tolist())
+        return PickPlan(sample.tails, count, sample.counts, limit, counts, selection.planned_share)
+
+    def mark_directed_frames(self, state: LearnerState, features: np.ndarray) -> np.ndarray:
+        """Mark the frames that rank before the ordinary ones, because of a novelty or a score."""
+        frames = _read_model(state).analyze_frames(features)
+        is_aligned = (frames.projections > FILLER_STDS).any(axis=1)
+        is_outlier = frames.novelty_quantiles < OUTLIER_QUANTILE
+        return np.asarray(is_aligned | is_outlier | (frames.max_logits >= FILLER_LOGIT))
 
     def compute_probabilities(self, state: LearnerState, batch: UnitBatch) -> np.ndarray:
         groups, scores = self._score_picks(state, batch)
@@ -239,6 +270,13 @@ class Selector:
 
     def compute_pick_groups(self, state: LearnerState, batch: UnitBatch) -> np.ndarray:
         return calibration.find_likeliest_groups(*self._score_picks(state, batch))
+
+    def compute_pick_ranks(self, state: LearnerState, batch: UnitBatch) -> np.ndarray:
+        """Rank the likeliest defects first. Any site then cuts those that change the sums least."""
+        model = _read_model(state)._replace(components=read_section(state, Selection).components)
+        logits = model.analyze_frames(batch.features).logits.max(axis=1)
+        ranks = np.clip(MAX_RANK / 2 + logits, 1, MAX_RANK)
+        return np.asarray(ranks * (self.compute_pick_groups(state, batch) > 0))
 
     def _score_picks(
         self, state: LearnerState, batch: UnitBatch

@@ -27,6 +27,8 @@ _CANDIDATE_HARDNESS = 0.5
 """A candidate predicts nothing, so its negatives are weighted as if it had this boundary."""
 _ATYPICAL_STDS = 1.5
 """A label this close to the pool's mean along all components of its class is assumed wrong."""
+_ORDINARY_STDS, _ORDINARY_ERROR_WEIGHT = 2.6, 0.1
+"""A full site cuts the picks along no component first, so their number must hardly show."""
 _MIN_PLAUSIBLE_LOGIT = -4.0
 """A defect label with a lower logit is likelier wrong than misclassified."""
 _MAX_NEGATIVE_LOGIT = 4.0
@@ -153,6 +155,8 @@ def compute_label_vectors(
     weights = (is_rival | is_own & is_nearest) / (
         1 + 2 * _LABEL_NOISE_PROBABILITY * np.cosh(logits)
     )
+    is_ordinary = batch.is_drawn & (projections < _ORDINARY_STDS).all(axis=1)
+    error_weights = np.where(is_ordinary, _ORDINARY_ERROR_WEIGHT, 1)
     indicators = 1.0 * (classes[:, None] == np.unique(classes[components.is_confirmed]))
     is_atypical = (projections > _ATYPICAL_STDS) @ indicators == 0
     is_member = is_own & is_nearest & ~components.is_confirmed
@@ -163,8 +167,8 @@ def compute_label_vectors(
         weights * (is_own - probabilities),
         # A candidate needs no curvature. With this sign, no other label can pass for an example.
         weights * 2 * probabilities * (1 - probabilities) - example_counts / amplitudes,
-        np.any(is_atypical & (is_own @ indicators > 0), axis=1),
-        is_atypical.sum(axis=1) * _EXPOSURE_GAIN / (settings.class_count - 1),
+        error_weights * np.any(is_atypical & (is_own @ indicators > 0), axis=1),
+        error_weights * is_atypical.sum(axis=1) * _EXPOSURE_GAIN / (settings.class_count - 1),
     ]
     # A label whose direction a search measures has no budget for anything else.
     is_usual = directions.sum(axis=1, keepdims=True) == 0

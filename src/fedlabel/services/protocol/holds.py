@@ -46,6 +46,8 @@ _RESCAN_SECONDS = 1.0
 """For a step whose scan is new, or whose prefetch an erasure or an upload may have voided."""
 _UNCACHED_SAMPLE_SECONDS = 4.0
 """For a sum of a later fit. It is not multiplied if only an erasure can void its prefetch."""
+_SAMPLED_VALUE_SECONDS = 8e-8
+"""For each of `SampleQuery.max_site_value_count`, so that a voided prefetch fits too."""
 _EARLY_RECORD_SECONDS = 0.3
 """For storing the charges of the tails, and a margin for steps that precede the tick."""
 _BARRIER_SECONDS = 0.3
@@ -124,6 +126,8 @@ def _list_scans(queries: list[Query], is_cached: bool = False) -> list[Query]:
 
 
 def _compute_scan_seconds(state: PublicState, query: Query, width_factor: float) -> float:
+    if isinstance(query, SampleQuery) and query.max_site_value_count:
+        return _COHORT_SECONDS + _SAMPLED_VALUE_SECONDS * query.max_site_value_count
     if isinstance(query, SampleQuery) and state.assigned_estimate:
         return _UNCACHED_SAMPLE_SECONDS * (width_factor if is_uncached_sample(state, query) else 1)
     if isinstance(query, HistogramQuery):

@@ -150,9 +150,10 @@ class LogAuditor:
         if len(labels.units) < len(paid.units):
             return False
         expected = sum_labels(state.public, query, labels, known.rows[is_read])
+        expected_vector = query.subtract_thresholds(expected.vector, self._find_member(state).name)
         max_error = _RECOMPUTATION_TOLERANCE * math.sqrt(expected.charges.sum(dtype=float))
         return bool(
-            np.linalg.norm(vector - expected.vector) <= max_error
+            np.linalg.norm(vector - expected_vector) <= max_error
             and expected.charges.all()
             and np.all(np.abs(np.sqrt(paid.charges) - np.sqrt(expected.charges)) <= max_error)
         )

@@ -12,6 +12,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from fedlabel.core.federation import WEEKDAYS
+from fedlabel.learning.index.fitting import MIN_FIT_COUNT
 from fedlabel.storage.pool.hashing import hash_unit
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.tables.frames import FrameBatch
@@ -38,6 +39,8 @@ SUSPECTS = "site_0", "site_1"
 _Alliance = TypeVar("_Alliance", bound=StaffedAlliance)
 _ARRIVAL_DAY_COUNT = 4
 _VOLUME = 10
+_DEFECT_CLUSTER_FACTOR = 1.3
+"""It moves the defect's cluster out, so that the first few tests of regions reach it."""
 _IMPORT_ROUND = 60
 _IMPORT_LABELS = np.repeat([NORMAL, RARE_DEFECT], [900, 100])
 
@@ -119,10 +122,12 @@ def _create_profile_settings(profile: str) -> dict[str, Setting]:
     }
 
 
-def _move_to_clusters(features: np.ndarray, center_seed: int, cluster_count: int) -> np.ndarray:
+def _move_to_clusters(
+    features: np.ndarray, center_seed: int, cluster_count: int, factor: float = 1.0
+) -> np.ndarray:
     """Return compact clusters of standard normal `features`, at about their usual norm."""
     centers = np.random.default_rng(center_seed).normal(size=(cluster_count, features.shape[1]))
-    return np.asarray(0.6 * features + centers[np.arange(len(features)) % cluster_count])
+    return np.asarray(0.6 * features + factor * centers[np.arange(len(features)) % cluster_count])
 
 
 _EQUAL, _SLOW = create_scenario([30] * 4), create_scenario([8, 52, 30, 30])
@@ -161,8 +166,6 @@ class WorldOptions:
     """Added to the last feature of every frame of `site_1`, in standard deviations."""
     feature_count: int = 48
     strategy: str = "default"
-    limited_test_share: float = 0.0
-    region_test_share: float = 0.0
     frame_seconds: float | None = None
     """Declared by every site. Unless they are paced, experts need a mean of 60 s for a defect."""
 
@@ -176,7 +179,8 @@ class WorldOptions:
     @property
     def has_index(self) -> bool:
         """A fit of the index needs the idle rounds."""
-        return bool(self.limited_test_share or self.region_test_share)
+        frame_count = self.frames_per_site * sum(SETTINGS[self.setting].volumes) / _VOLUME
+        return frame_count > MIN_FIT_COUNT / 2
 
     def create_alliance(
         self, kind: type[_Alliance], seed: int, runner: asyncio.Runner
@@ -184,12 +188,7 @@ class WorldOptions:
         setting, width = SETTINGS[self.setting], self.feature_count
         scenario = replace(setting.scenario, round_count=self.round_count, feature_count=width)
         scenario = add_ordinary_absences(scenario, seed) if setting.has_absences else scenario
-        learner_options = (
-            ("limited_test_share", self.limited_test_share),
-            ("region_test_share", self.region_test_share),
-        )
-        options = SimulationOptions(strategy=self.strategy, learner_options=learner_options)
-        federation = create_federation(scenario, options)
+        federation = create_federation(scenario, SimulationOptions(strategy=self.strategy))
         members = (replace(item, frame_seconds=self.frame_seconds) for item in federation.members)
         federation = replace(federation, members=tuple(members))
         return kind(scenario, seed, runner, has_barrier=self.has_barrier, federation=federation)
@@ -258,7 +257,7 @@ class World:
         if self._setting.is_undiscovered:
             frames.features[:] = offsets
         elif self._setting.own_frames == "clusters":
-            frames.features[:] = _move_to_clusters(offsets, 1, 1)
+            frames.features[:] = _move_to_clusters(offsets, 1, 1, _DEFECT_CLUSTER_FACTOR)
         self._ingest(self._holder, frames)
 
     def _ingest(self, site_name: str, frames: FrameBatch) -> None:

@@ -16,7 +16,7 @@ from fedlabel.core.mechanisms.slots import (
     truncate_picks,
 )
 from fedlabel.core.noise import NoiseSource
-from fedlabel.learning.interface import FillerLearner, GroupLearner, UnitBatch
+from fedlabel.learning.interface import FillerLearner, GroupLearner, RankingLearner, UnitBatch
 from fedlabel.learning.settings import get_learner
 from fedlabel.services.site.rounds.isolation import Result, sum_isolated_rows
 from fedlabel.services.site.rounds.state import SiteState
@@ -41,6 +41,8 @@ class UnitChances(NamedTuple):
     """Any other unit is a filler if its key is below the rate of fillers."""
     groups: np.ndarray
     """Those of a `GroupLearner` for the picks, and otherwise 0."""
+    ranks: np.ndarray
+    """The same for a `RankingLearner`."""
 
     @property
     def is_picked(self) -> np.ndarray:
@@ -48,7 +50,8 @@ class UnitChances(NamedTuple):
 
     @property
     def pick_priorities(self) -> np.ndarray:
-        return np.asarray(self.probabilities / (self.filler_weights + _MIN_FILLER_WEIGHT))
+        ratios = self.probabilities / (self.filler_weights + _MIN_FILLER_WEIGHT)
+        return np.asarray(ratios * (self.ranks == 0) + self.ranks / _MIN_FILLER_WEIGHT)
 
     def rank_picks(self, rows: np.ndarray) -> np.ndarray:
         """Return the units of `rows`, with those last that are most like a filler."""
@@ -72,10 +75,13 @@ def compute_chances(
         weights = compute_rows(learner.compute_filler_weights)
     uniforms, filler_uniforms = (mix_bits(units ^ np.uint64(salt)) * 2.0**-64 for salt in salts)
     keys = filler_uniforms / (weights + _MIN_FILLER_WEIGHT)
-    chances = UnitChances(units, uniforms, probabilities, weights, keys, np.zeros(len(units), int))
+    groups, ranks = np.zeros(len(units), int), np.zeros(len(units))
+    chances = UnitChances(units, uniforms, probabilities, weights, keys, groups, ranks)
+    picks = UnitBatch._make(column[chances.is_picked] for column in batch)
     if isinstance(learner, GroupLearner):
-        picks = UnitBatch._make(column[chances.is_picked] for column in batch)
-        chances.groups[chances.is_picked] = compute_rows(learner.compute_pick_groups, picks)
+        groups[chances.is_picked] = compute_rows(learner.compute_pick_groups, picks)
+    if isinstance(learner, RankingLearner):
+        ranks[chances.is_picked] = compute_rows(learner.compute_pick_ranks, picks)
     return chances
 
 

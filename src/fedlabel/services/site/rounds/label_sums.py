@@ -157,7 +157,8 @@ class LabelReader:
             ):
                 break
             new = new.select_rows(~is_failed)
-        return ExactSum(result.vector, _create_contribution(labels, result.charges, new))
+        vector = query.subtract_thresholds(result.vector, self._site_name)
+        return ExactSum(vector, _create_contribution(labels, result.charges, new))
 
     async def stage_sum(self, state: SiteState, query: LabelQuery) -> Contribution:
         """Sum the labels that `compute_sum` would read now, and return what they would pay."""

@@ -215,4 +215,5 @@ class TrainingReplay:
         charges *= FULL_WEIGHT**2
         for row, charge in zip(rows, charges.tolist(), strict=True):
             row.remaining_charge -= charge
-        return vector, [assignment_ids[index] for index in np.flatnonzero(charges)]
+        paid_ids = [assignment_ids[index] for index in np.flatnonzero(charges)]
+        return query.subtract_thresholds(vector, name), paid_ids
