@@ -28,3 +28,44 @@ Hiding needs a defect's picks to be as likely at the full site as at any other. 
   Defects that an expert calls normal are counted, but move the sum only at a site that is above its threshold, and by a small part of the noise.
 - **What is newly opened** is one total over all sites for the strategy's picks, and one for the tests. It shows that some sites have more harmless picks than their share, and not which.
 - **Before the first measurement,** any one site has slots for all directed picks. The tests start in the same way, since they pick other units.
+
+## The controller
+
+`learning/selection/concentration.py` keeps decayed sums of the excess and of the picks, for the strategy and for the tests. The next batch has the size at which the
+smallest site would be full if it had all of the excess. It is never below the size that any one site has slots for: 63 of 458 picks with rationed teams.
+
+ρ of `rationed-outliers` after 4 or 5 days, one value for each seed. It was 2.1 before.
+
+| Step | ρ | What the trials showed |
+|---|---|---|
+| Thresholds relative to all picks | 8.9, 20 | Ordinary frames that filled the first batch raised the thresholds above the excess. |
+| Relative to the directed picks | 7.1, 1.9 | The second batch was already full size, and a full site's count saturates. A cut removed defects as often as other picks. |
+| Growth by at most 2.2, a gain of up to 2.2, and cuts by the lowest logit | 0, 0, 0, 0, 1.3, 0 | The first batch had only the outlier group, of which a third was at one site. The candidates' picks of the second were nearly all there. |
+| The first batch has all groups | Eight of nine below 0.005, and 0.05 | Ordinary frames still filled batches after an excess had shown. |
+| They no longer do | 3.1, and four below 0.001 | A candidate of 85 picks became pure, and its group's limit cut it at the site that also had its harmless members. |
+| With an excess, no group exceeds 1.5 class limits | Eight between −0.004 and 0.001 | |
+
+`rationed-clusters` had one more cause. With a moderate excess, a defect displaced about 7 ordinary frames at one site only, and each had counted for the rate of
+wrong labels: ρ = 0.16, all in that one value. Picks along no component now count a tenth there, which gave 0.003 on the same seed. Its earlier trials never found the
+defect, so its cluster now lies 1.3 times as far out.
+
+## What it costs
+
+| Macro AP in percent, on 60,000 units, four seeds | Before | After | Without ordinary frames in the first batches |
+|---|---|---|---|
+| On call, after one day | 20, 22, 29, 34 | 6, 41, 21, 32 | 29, 3, 19, 28 |
+| Rationed, after four batches | 47, 44, 34, 50 | 49, 49, 46, 54 | 50, 49, 24, 41 |
+
+- On call, a first version measured after four rounds and grew over four more. It had 13, 9, 15 and 16.
+- An unscaled excess let the largest site's chance excess count against the smallest site's capacity, and kept `attributes` at a third of its picks.
+- Noise of 3% of the earlier picks kept a reduced batch reduced, because its relative error never fell.
+- Counting every label in a tested region as a test's gave `heating` a false excess of 230, from the strategy's picks in named regions.
+- **A federation in which one site has most of the unusual harmless frames now gets 63 to 170 picks a batch.** Hiding requires that of any design, since a defect at that site could get no more.
+
+## What remains
+
+- A jump of the concentration overflows one batch, and so do several classes of one site that reach their limits together (LEAK-130).
+- A class still exceeds its limit when a candidate becomes pure (LEAK-36). Repeating the calibration until under 10 picks had an imprecise threshold changed the
+  first pure batch's deviation from 9 to 7.5 in six seeds, which is no evidence, so it was dropped. A group's coherence could be measured before the draw, by calculation
+  at 7 deviations for 56 defects, but needs a further step and 30% of those units' tail budget.
+- `admission_hours` stays unset by default. No public value tells when a site uploads, and a wrong guess would cost the hiding ([admission.md](admission.md)).
