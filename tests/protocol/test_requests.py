@@ -68,6 +68,20 @@ async def run_day(alliance):
 
 
 @PADDINGS
+async def test_requests_do_not_count_as_a_sample_of_the_picks(team):
+    alliance = create_scheduled_alliance(team)
+    site = alliance.sites["a"]
+    await request_frames(site.store, FRAME_IDS)
+    for _ in range(3):
+        await alliance.run_next_round()
+        await alliance.finish_queues()
+    labels = site.participant.log.state.ledger.labels
+    requested_units = {hash_unit(frame_id, None) for frame_id in FRAME_IDS}
+    is_requested = [unit in requested_units for unit in labels.units.tolist()]
+    assert any(is_requested) and (~labels.is_drawn).tolist() == is_requested
+
+
+@PADDINGS
 async def test_a_day_queues_the_quota_at_full_weight_within_the_budget(team):
     alliance = create_scheduled_alliance(team)
     observer, site = RecordObserver(alliance), alliance.sites["a"]

@@ -85,7 +85,7 @@ class LabelAccounts(_Accounts, frozen=True):
     weights: np.ndarray = np.zeros(0, np.int16)
     """Out of `FULL_WEIGHT`, which is the default."""
     is_drawn: np.ndarray = np.zeros(0, np.bool_)
-    """False for an import, and by default."""
+    """False for an import or an operator's request, and by default."""
 
     def __post_init__(self) -> None:
         if not len(self.is_drawn):

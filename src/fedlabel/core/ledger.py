@@ -35,6 +35,8 @@ class Draw(msgspec.Struct, frozen=True):
     is_padded: bool = False
     pick_groups: tuple[int, ...] = ()
     """With fillers, the group of each pick. The picks are the first of `units`."""
+    request_count: int = 0
+    """This many of the first of `units` are operators' requests."""
 
 
 class Contribution(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -70,6 +72,8 @@ class Ledger(msgspec.Struct, frozen=True):
     units: UnitAccounts = UnitAccounts()
     labels: LabelAccounts = LabelAccounts()
     imported_units: np.ndarray = np.zeros(0, np.uint64)
+    requested_units: np.ndarray = np.zeros(0, np.uint64)
+    """Those of `units` that an operator chose, and that are therefore no sample of the picks."""
     reduced_weights: ReducedWeights = ReducedWeights()
     """Its rows never expire, because a label file can bring any unit back."""
     expired_unit_weight: int = FULL_WEIGHT
@@ -138,6 +142,7 @@ class Ledger(msgspec.Struct, frozen=True):
         limits = is_unused * _get_budget(public, Purpose.TRAINING)
         versions = zeros + public.lineage.version + 1
         is_drawn = self.units.get_values(self.units.is_assigned, units)
+        is_drawn &= ~np.isin(units, self.requested_units)
         return LabelAccounts(units, zeros, limits, labels, versions, zeros, weights, is_drawn)
 
     def admit_uploads(self, public: PublicState, sequence: int) -> "Ledger":
@@ -183,9 +188,11 @@ class Ledger(msgspec.Struct, frozen=True):
         order, zeros = draw.units.argsort(), np.zeros(len(draw.units), np.int64)
         drawn = ReducedWeights(draw.units[order], draw.weights[order])
         reduced = drawn.select_rows(drawn.weights < FULL_WEIGHT)
+        requested_units = self.requested_units[self.units.find_rows(self.requested_units)[1]]
         ledger = replace(
             self,
             units=self.units.add_step(public.round_index, draw.units, zeros, is_assigned=True),
+            requested_units=np.append(requested_units, draw.units[: draw.request_count]),
             reduced_weights=self.reduced_weights.add_rows(reduced),
             pending_draw=None,
             day_counts=(draw.period_index, draw.day_counts),

@@ -11,6 +11,7 @@ from fedlabel.core.mechanisms.slots import get_slot_noise
 from fedlabel.learning import batching, slot_plans
 from fedlabel.learning.calendars import get_daily_capacity
 from fedlabel.learning.interface import SiteCapacities
+from fedlabel.learning.reservations import deduct_quota
 from fedlabel.learning.teams import select_teams
 
 _MARGIN_STDS = 1.5
@@ -37,6 +38,7 @@ def plan_capacities(federation: Federation, budget: Budget) -> SiteCapacities | 
 @functools.lru_cache(maxsize=32)
 def _plan_capacities(federation: Federation, round_count: int) -> SiteCapacities:
     """`round_count` is that of a day's draws with blanks, or 0 with fillers."""
+    federation = deduct_quota(federation)
     members = federation.staffed_members
     if round_count:
         plan = slot_plans.plan_on_call_day(federation, round_count)

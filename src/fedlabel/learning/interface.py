@@ -146,7 +146,7 @@ class LabelBatch(NamedTuple):
     """The version that each label entered, or is about to enter."""
     remaining_rho: np.ndarray
     is_drawn: np.ndarray
-    """False for an import."""
+    """False for an import or an operator's request."""
 
 
 class Learner(Protocol):

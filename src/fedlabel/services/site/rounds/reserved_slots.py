@@ -51,6 +51,7 @@ class Reservation(NamedTuple):
             draw = replace(draw, day_counts=counts)
         units = np.append(np.array([frame.unit for frame in frames], np.uint64), draw.units)
         weights = np.append(np.full(len(frames), FULL_WEIGHT, np.int16), weights)
+        draw = replace(draw, request_count=len(frames))
         return replace(draw, units=units, weights=weights, slot_rows=rows.astype(np.int32)), frames
 
 
