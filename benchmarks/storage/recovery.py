@@ -5,6 +5,7 @@
 The frames have 64 features. The times of commands include the start of the interpreter.
 """
 
+import contextlib
 import shutil
 import subprocess
 import sys
@@ -41,13 +42,21 @@ def erase_disks(cluster: LocalCluster, names: list[str]) -> None:
         shutil.rmtree(cluster.configs[name].data_directory)
 
 
+def count_segment_bytes(directory: Path) -> int:
+    byte_count = 0
+    for path in directory.glob("segments/*.segment"):
+        with contextlib.suppress(FileNotFoundError):
+            byte_count += path.stat().st_size
+    return byte_count
+
+
 def measure_recovery(cluster: LocalCluster, frame_count: int, location: str) -> None:
     nodes, servers = cluster.find_nodes(site=SITE), cluster.find_nodes(Role.SITE_SERVER, SITE)
     cluster.start(nodes)
     client = cluster.create_site_client(SITE)
     for seed in range(frame_count // FILE_ROW_COUNT):
         client.upload_frames(create_upload(seed))
-    time.sleep(10)  # Merges finish.
+    time.sleep(20)  # Merges finish.
     pool = client.get_status()["pool"]
 
     def print_rate(name: str, start_time: float) -> None:
@@ -67,13 +76,12 @@ def measure_recovery(cluster: LocalCluster, frame_count: int, location: str) -> 
     time_command("second backup", "backup")
     worker = cluster.find_nodes(Role.WORKER, SITE)[0]
     directory = cluster.configs[worker].data_directory
-    file_count = len(list(directory.glob("segments/*.segment")))
     erase_disks(cluster, [worker])
     cluster.start([worker])
     while not any(directory.glob("segments/*")):
         time.sleep(0.01)
     start_time = time.monotonic()
-    while len(list(directory.glob("segments/*.segment"))) < file_count:
+    while count_segment_bytes(directory) < 0.999 * pool["byte_count"]:
         time.sleep(0.05)
     print_rate("repair", start_time)
     erase_disks(cluster, nodes)

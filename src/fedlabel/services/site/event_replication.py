@@ -6,6 +6,7 @@ a worker has missed.
 
 import asyncio
 import contextlib
+import itertools
 from collections.abc import Mapping, Sequence
 from typing import NoReturn, TypeVar
 
@@ -27,7 +28,9 @@ _MAX_WORKER_COUNT = 3
 _WAIT_SECONDS = 1.0
 _IMPORT_WAIT_SECONDS = 20.0
 _REQUEST_TIMEOUT_SECONDS = 3.0
-_PASS_INTERVAL_SECONDS = 5.0
+_RETRY_SECONDS = 2.0
+_PASS_INTERVAL_COUNT = 10
+"""A worker without a failure gets a pass after this many times `_RETRY_SECONDS`."""
 
 T = TypeVar("T")
 
@@ -44,7 +47,11 @@ class _WorkerCopy:
         self.is_silent = False
         """A request has timed out since the last pass, so no client waits for this worker."""
         self.has_failed = False
-        """The last pass or write failed."""
+        """A request has failed since the last pass."""
+
+    @property
+    def is_current(self) -> bool:
+        return bool(self._copier.revisions) and not self.has_failed
 
     async def find_missing(self, keys: list[str]) -> list[str]:
         return await self._call(event_copy.EVENTS_MISSING_PATH, keys, list[str])
@@ -118,11 +125,15 @@ class EventReplicator:
             await self._get_copy(worker).erase_records(records)
 
     async def run_passes(self) -> NoReturn:
-        await run_periodically("copying events", self.start_passes, _PASS_INTERVAL_SECONDS)
+        intervals = itertools.cycle(range(_PASS_INTERVAL_COUNT))
+        await run_periodically(
+            "copying events", lambda: self.start_passes(next(intervals) > 0), _RETRY_SECONDS
+        )
 
-    async def start_passes(self) -> None:
+    async def start_passes(self, skips_healthy: bool = False) -> None:
         for copy in self._list_copies():
-            self._track(copy.passes.start_read())
+            if not (skips_healthy and copy.is_current):
+                self._track(copy.passes.start_read())
 
     async def cancel_tasks(self) -> None:
         for task in self._tasks:

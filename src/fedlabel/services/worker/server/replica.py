@@ -5,6 +5,7 @@ import contextlib
 import logging
 import secrets
 import time
+from collections.abc import Sequence
 from pathlib import Path
 
 import aiohttp
@@ -12,7 +13,7 @@ import aiohttp
 from fedlabel.core import codec
 from fedlabel.errors import FedlabelError, NotFoundError
 from fedlabel.learning.model.scorer import Scorer
-from fedlabel.services.web.concurrency import run_periodically
+from fedlabel.services.web.concurrency import map_concurrently, run_periodically
 from fedlabel.services.worker.messages import SCORER_PATH, Assignment, Heartbeat, WorkerReport
 from fedlabel.services.worker.server.background_encoding import BackgroundEncoder
 from fedlabel.services.worker.server.logged_storage import LoggedStorage
@@ -21,6 +22,7 @@ from fedlabel.services.worker.transport import get_segment_url_path, send_reques
 from fedlabel.storage.pool.cache import CACHE_DIRECTORY_NAME, EncodedCache
 
 RECONCILE_INTERVAL_SECONDS = 1.0
+REPAIR_TRANSFER_COUNT = 4
 SCRUB_INTERVAL_SECONDS = 600.0
 MAINTAINER_TIMEOUT_SECONDS = 5.0
 SCRUB_BYTES_PER_SECOND = 8_000_000
@@ -88,14 +90,21 @@ class Replica:
         await asyncio.to_thread(self._collect_garbage, assignment)
         missing = await asyncio.to_thread(self._find_missing, assignment)
         failed_urls: set[str] = set()
-        for shard in assignment.shards:
-            for name in missing.intersection(shard.file_names):
-                for url in sorted(shard.peer_urls, key=failed_urls.__contains__):
+
+        async def repair_file(file: tuple[str, Sequence[str]]) -> None:
+            name, peer_urls = file
+            if not failed_urls or assignment is self._assignment:
+                for url in sorted(peer_urls, key=failed_urls.__contains__):
                     if await self._copy_file(name, url):
-                        break
+                        return
                     failed_urls.add(url)
-                if failed_urls and assignment is not self._assignment:
-                    return
+
+        files = [
+            (name, shard.peer_urls)
+            for shard in assignment.shards
+            for name in missing.intersection(shard.file_names)
+        ]
+        await map_concurrently(repair_file, files, REPAIR_TRANSFER_COUNT)
 
     async def encode_files(self) -> None:
         """Encode new segments and second replicas before a round or a failover needs them."""
