@@ -56,7 +56,7 @@ def measure_recovery(cluster: LocalCluster, frame_count: int, location: str) -> 
     client = cluster.create_site_client(SITE)
     for seed in range(frame_count // FILE_ROW_COUNT):
         client.upload_frames(create_upload(seed))
-    time.sleep(20)  # Merges finish.
+    time.sleep(8)  # Merges finish.
     pool = client.get_status()["pool"]
 
     def print_rate(name: str, start_time: float) -> None:
