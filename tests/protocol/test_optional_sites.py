@@ -13,14 +13,18 @@ from fedlabel.core.entries import Commit, Entry, Opening
 from fedlabel.core.federation import SECONDS_PER_DAY
 from fedlabel.core.mechanisms.barrier import BarrierQuery
 from fedlabel.core.mechanisms.draw import DrawQuery
-from fedlabel.core.mechanisms.sums import LabelQuery
+from fedlabel.core.mechanisms.sums import LabelQuery, TailQuery
 from fedlabel.core.messages import Proposal, StepRequest, SyncRequest
 from fedlabel.core.noise import compute_share_std
 from fedlabel.core.replies import summarize_reply
 from fedlabel.errors import InvalidInputError, UnavailableError
 from fedlabel.learning.settings import get_versions
 from fedlabel.operations.deployment import federation_edits
-from fedlabel.tools.simulation.in_process import InProcessSite
+from fedlabel.services.coordinator.driver import RoundDriver
+from fedlabel.services.site.ledger_replication import create_replica
+from fedlabel.services.site.rounds.state import open_site_log
+from fedlabel.tools.audit.replay import LogAuditor
+from fedlabel.tools.simulation.in_process import InProcessSite, derive_masking_key
 from fedlabel.tools.simulation.seeded_noise import SeededNoise
 from tests.support.protocol import (
     create_alliance,
@@ -32,6 +36,7 @@ from tests.support.protocol import (
     read_site_records,
     upload_frames,
 )
+from tests.support.restores import create_backup, restore_backup
 
 REQUIRED = tuple("abcd")
 WAIT_SECONDS = 2 * 3600
@@ -232,6 +237,27 @@ async def test_site_that_fails_in_a_step_returns_with_its_charges(query_type, is
     assert await get_label_versions(site, labeled) == {3}
 
 
+@pytest.mark.parametrize("query_type", [None, TailQuery, LabelQuery, DrawQuery])
+async def test_site_that_is_restored_while_absent_keeps_its_pool_and_its_labels(query_type):
+    alliance = create_optional_alliance()
+    await alliance.run_next_round()
+    site, labeled = alliance.sites["e"], (await alliance.finish_queues())["e"]
+    backup = await create_backup(site)
+    alliance.cut_off("e", query_type)
+    await end_blocked_round(alliance)
+    await run_batch(alliance, REQUIRED)
+    replica = create_replica(site.participant.log.state)
+    await restore_backup(site, backup, replica=replica, accepts_uploads=True)
+    alliance.intercept = None
+    await start_next_day(alliance)
+    version = (await run_batch(alliance, REQUIRED)).model_version
+    ledger = site.participant.log.state.ledger
+    assert ledger.retired_sequence == 0
+    assert (ledger.lost_tail_charge[1] > 0) == (query_type is TailQuery)
+    assert await get_label_versions(site, labeled) == {version}
+    assert await label_queue(site)
+
+
 @pytest.mark.parametrize("interruption_count", [0, 1])
 async def test_returning_site_applies_the_commit_that_it_missed(interruption_count):
     alliance = create_optional_alliance()
@@ -265,6 +291,12 @@ async def test_returning_site_applies_the_commit_that_it_missed(interruption_cou
     assert await get_label_versions(site, labeled) == {2}
     assert (await site.models.get_lineage(2)).members == (*REQUIRED, "e")
     assert len(await label_queue(site)) == slot_count
+    await run_batch(alliance)
+    state, records = await open_site_log(site.store).read_history()
+    replay = LogAuditor(state, [derive_masking_key("e")])
+    await replay.check_records(site.store, records)
+    assert replay.message_digests
+    assert not replay.list_violations()
 
 
 async def test_site_with_a_commit_that_the_others_aborted_cannot_rejoin():
@@ -339,6 +371,23 @@ async def test_new_class_and_new_site_do_not_need_an_absent_site():
     site.federation, alliance.intercept = None, None
     version = (await run_batch(alliance)).model_version
     assert (await site.models.get_lineage(version)).members == tuple("abcdefg")
+
+
+async def test_coordinator_whose_clock_is_ahead_omits_no_site_early():
+    alliance = create_optional_alliance()
+    await alliance.run_next_round()
+    alliance.driver = RoundDriver(
+        lambda: alliance.federation,
+        alliance.store,
+        alliance,
+        clock=lambda: alliance.time + SECONDS_PER_DAY,
+    )
+    alliance.cut_off("e")
+    task = await alliance.start_blocked_round()
+    await asyncio.sleep(0.5)
+    assert alliance.driver.waiting_reasons == {"e": "unreachable"}
+    alliance.intercept = None
+    assert (await asyncio.wait_for(task, 30)).absent_sites == ()
 
 
 async def test_site_with_a_wrong_clock_is_omitted():

@@ -30,9 +30,13 @@ from fedlabel.errors import InvalidInputError
 from fedlabel.learning.cadence import forecast_cadence
 from fedlabel.learning.calendars import validate_new_calendar
 from fedlabel.operations.deployment import federation_edits
-from fedlabel.operations.deployment.membership import compute_fingerprint, install_federation
+from fedlabel.operations.deployment.membership import install_federation
 from fedlabel.operations.deployment.organization import Organization
-from fedlabel.storage.node.federation_file import read_federation, write_federation
+from fedlabel.storage.node.federation_file import (
+    compute_fingerprint,
+    read_federation,
+    write_federation,
+)
 from fedlabel.storage.node.files import read_toml
 
 _MANUAL_WARNING = (
@@ -242,10 +246,13 @@ def add_site(file: Path, member_file: Path) -> None:
 )
 def remove_site(file: Path, name: str, evict: bool, already_removed: bool) -> None:
     """Remove a site from FILE. It leaves after one last round that trains on its labels."""
+    previous = read_federation(file)
     settings = federation_edits.remove_member(
-        read_federation(file), name, is_evicted=evict, was_removed=already_removed
+        previous, name, is_evicted=evict, was_removed=already_removed
     )
     exposure = (_EVICTION_EXPOSURE if evict else _LEAVE_EXPOSURE).format(name=name)
+    if not evict and previous.get_member(name).is_optional:
+        exposure += " If it is absent, it gets no last round, and its new labels enter no model."
     _save_federation(file, settings, exposure)
 
 

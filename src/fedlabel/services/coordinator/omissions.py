@@ -5,7 +5,9 @@ from typing import NamedTuple
 
 from fedlabel.core.absences import find_wait_seconds, has_wait_passed
 from fedlabel.core.federation import SECONDS_PER_DAY, Federation
+from fedlabel.core.messages import Reply, Request, SiteLink
 from fedlabel.core.state import PublicState
+from fedlabel.core.validation import compute_majority_time
 from fedlabel.storage.node.clock import Clock
 
 _MIN_ABORT_SECONDS = 30
@@ -18,17 +20,34 @@ class _Exclusion(NamedTuple):
 
 
 class OmissionPolicy:
-    def __init__(self, get_federation: Callable[[], Federation], clock: Clock) -> None:
+    """A `SiteLink` that follows the required sites' clocks, by which they check an omission."""
+
+    def __init__(
+        self, link: SiteLink, get_federation: Callable[[], Federation], clock: Clock
+    ) -> None:
+        self._link = link
         self._get_federation = get_federation
-        self._clock = clock
+        self._own_clock = clock
+        self._clock_offsets: dict[str, int] = {}
         self._exclusions: dict[str, _Exclusion] = {}
         """Sites that accept a round and then fail would otherwise block every round."""
         self.reasons: dict[str, str] = {}
         """The last status of each site that this coordinator has omitted."""
 
+    async def call(self, site_name: str, request: Request) -> Reply:
+        start_time = int(self._own_clock())
+        reply = await self._link.call(site_name, request)
+        self._clock_offsets[site_name] = reply.time - start_time
+        return reply
+
+    def _get_time(self) -> float:
+        offsets, names = self._clock_offsets, self._get_federation().required_site_names
+        known_offsets = [offsets[name] for name in names if name in offsets]
+        return self._own_clock() + compute_majority_time(known_offsets or [0])
+
     def find_remaining_seconds(self, state: PublicState, name: str) -> float | None:
         """Return how long a round still waits for the site, or `None` if it is required."""
-        federation, now = self._get_federation(), self._clock()
+        federation, now = self._get_federation(), self._get_time()
         if (wait_seconds := find_wait_seconds(state, federation, name)) is None:
             return None
         if state.round:
@@ -44,9 +63,11 @@ class OmissionPolicy:
 
     def select_absent_sites(self, state: PublicState, statuses: Mapping[str, str]) -> set[str]:
         """Return the sites that a new round does not call. `statuses` are those of their links."""
-        now = self._clock()
+        now = self._get_time()
         names = {name for name, status in statuses.items() if status == "unreachable"}
         self.reasons |= dict.fromkeys(names, "unreachable")
+        # Whether the wait for a site of the last roster has passed depends on the others' replies.
+        names -= set(state.federation.site_names if state.federation else ())
         for name, exclusion in self._exclusions.items():
             if 0 < exclusion.end_time - now <= exclusion.seconds:
                 names.add(name)
@@ -60,7 +81,7 @@ class OmissionPolicy:
                 period = self._get_federation().timing.round_seconds
                 previous = self._exclusions.get(name, _Exclusion(period, 0))
                 seconds = min(2 * previous.seconds, SECONDS_PER_DAY)
-                self._exclusions[name] = _Exclusion(seconds, self._clock() + seconds)
+                self._exclusions[name] = _Exclusion(seconds, self._get_time() + seconds)
 
     def record_commit(self, state: PublicState) -> None:
         for name in state.get_federation().site_names:
