@@ -103,3 +103,19 @@ async def test_corrupt_record_is_skipped_and_corrupt_file_is_replaced(tmp_path):
     with pytest.raises(UnavailableError):
         await (database := EventDatabase(tmp_path / "other")).find_missing(["a"])
     assert await database.find_missing(["a"]) == ["a"]
+
+
+def test_save_is_acknowledged_only_after_a_worker_has_it(running_cluster):
+    cluster, name = running_cluster, "site_1"
+    queue_frames(cluster, name, ["delayed"])
+    expert, workers = cluster.create_site_client(name, 0), cluster.find_nodes(Role.WORKER, name)
+    assignment_id = expert.claim_assignment()["assignment_id"]
+    for worker in workers:
+        cluster.send_signal(worker, signal.SIGSTOP)
+    try:
+        start_time = time.monotonic()
+        assert expert.save_label(assignment_id, "normal")["state"] == "labeled"
+        assert time.monotonic() - start_time >= 1
+    finally:
+        for worker in workers:
+            cluster.send_signal(worker, signal.SIGCONT)

@@ -121,10 +121,10 @@ def test_scheduled_batch_continues_through_a_rolling_upgrade(old_program, tmp_pa
                     label["first_model_version"] for label in site.client.list_labels()
                 )
             )
+        expected = first.client.list_labels()
         first.erase_nodes(Role.SITE_STORE)
         first.run_command("restore", tmp_path / "backup", "--workers-intact")
         old.cluster.start()
         assert old.run_scheduled_round()["state"] == "committed"
-        assert {label["first_model_version"] for label in first.client.list_labels()} == {
-            version + 1
-        }
+        assert first.client.list_labels() == expected
+        assert {label["first_model_version"] for label in expected} == {version + 1, version + 2}

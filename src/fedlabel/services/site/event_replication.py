@@ -18,6 +18,7 @@ from fedlabel.services.site.labels.imports import IMPORT_WRITE_POLICY, LAST_IMPO
 from fedlabel.services.site.labels.pages import PAGE_SUFFIX
 from fedlabel.services.site.slot_queue import TURNS_KEY
 from fedlabel.services.web.concurrency import CoalescedRead, discard_result, run_periodically
+from fedlabel.services.web.fencing import delay_response
 from fedlabel.services.worker import event_copy
 from fedlabel.services.worker.client.links import WorkerLinks
 from fedlabel.services.worker.event_copy import Records
@@ -114,8 +115,12 @@ class EventReplicator:
             copies = [copy for copy in self._list_copies() if not copy.is_silent]
             tasks = [self._track(copy.send_commit(expected, writes, needs_pass)) for copy in copies]
             if is_acknowledged:
-                await _wait_for_first(tasks, _IMPORT_WAIT_SECONDS if is_import else _WAIT_SECONDS)
-        if IMPORT_WRITE_POLICY.lock_key in writes:
+                seconds = _IMPORT_WAIT_SECONDS if is_import else _WAIT_SECONDS
+                wait = self._track(asyncio.create_task(_wait_for_first(tasks, seconds)))
+                if is_import:
+                    wait.add_done_callback(lambda _: self._staged_pages.clear())
+                await delay_response(wait)
+        if IMPORT_WRITE_POLICY.lock_key in writes and not is_import:
             self._staged_pages.clear()
 
     async def erase_units(self, units: Sequence[int]) -> None:

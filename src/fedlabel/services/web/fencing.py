@@ -8,6 +8,7 @@ request that has waited on this host applies only if its scope is unchanged sinc
 See docs/api.md, "Order of writes".
 """
 
+import asyncio
 import contextlib
 import contextvars
 import time
@@ -95,6 +96,8 @@ class RequestFence:
         self.is_repeat = False
         """An earlier attempt with the same `request_id` has taken effect."""
         self.is_commit_sent = False
+        self.pending_tasks: list[asyncio.Task[None]] = []
+        """The response waits for them."""
         self._is_committed = False
         self._store = store
         self._accounts = accounts
@@ -257,6 +260,16 @@ async def fence_request(
         _current_fence.reset(reset_token)
     if not fence.is_commit_sent:
         await fence.supersede_requests()
+    for task in fence.pending_tasks:
+        await task
+
+
+async def delay_response(task: asyncio.Task[None]) -> None:
+    """Wait for `task`. In a request, do so after its handler, which may hold a lock until then."""
+    if fence := _current_fence.get(None):
+        fence.pending_tasks.append(task)
+    else:
+        await task
 
 
 class FencedStore:
