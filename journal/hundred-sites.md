@@ -68,7 +68,7 @@ Without holds it would take 1.8 s. **The margin's own gain is not isolated.** Si
 simulated experts polled less, and the machines were other ones. These rounds had no histogram, which explains the 10 MB less.
 
 The fault checker read 189,946 events and 7,650 sent vectors in three minutes. It reported each of the 50 omissions as that of a required site, and nothing else. My history
-lacked the installed federation, from which it learns the waits. `report promises` now adds it, which was tried only with five sites. This run's picks had no second scan.
+lacked the installed federation, from which it learns the waits. `report promises` now adds it, and five local sites, of which one left and rejoined, then gave no violation. This run's picks had no second scan.
 
 ## What went wrong
 

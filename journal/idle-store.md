@@ -55,6 +55,13 @@ or values of 500 KB showed no loss either. With one Go thread, such values took 
 `serve` imported all kernels, and parsed each node's configuration twice a second: 94 MB and 0.018 cores, now 42 MB and 0.001. Trimming every heap each second saved
 at most 30 MB, and `MALLOC_ARENA_MAX=2` nothing that stood out from the noise, so I kept neither. A first start, which compiles the kernels, leaves about 100 MB more.
 
-A site now idles at 0.11 cores, from about 0.165, and has 0.64 GB of anonymous memory and 0.2 GB of mapped programs. Both targets are missed. etcd has 0.067 cores, and the
-two servers 0.035. What remains is failure detection: 19 store requests a second from ten loops, and 20 link messages a second at each server. One watch in
+At the end, each of three machines ran the old code and then the new, which has other new features too:
+
+| | Cores | Wake-ups a second | Anonymous MB |
+|---|---|---|---|
+| Before | 0.199, 0.188, 0.175 | 2,200, 2,400, 2,200 | 741, 744, 697 |
+| After | 0.178, 0.124, 0.136 | 1,300, 1,420, 1,420 | 714, 705, 677 |
+
+Mapped programs add 190 MB. Both targets are missed. etcd has 60% of the CPU time, and the two servers 30%.
+What remains is failure detection: 19 store requests a second from ten loops, and 20 link messages a second at each server. One watch in
 place of those loops is the next step. I had guessed that imports were the memory, but forked nodes already share them.
