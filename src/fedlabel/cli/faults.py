@@ -15,7 +15,7 @@ from fedlabel.cli.options import SITE_COUNT, FiniteFloatRange, processes_option
 from fedlabel.cli.output import print_progress, print_result
 from fedlabel.core.federation import TimingSettings
 from fedlabel.tools.audit.statistics import run_trials
-from fedlabel.tools.faults.catalog import FAULT_NAMES, plan_faults
+from fedlabel.tools.faults.catalog import ABSENCE_PROCEDURES, FAULT_NAMES, plan_faults
 from fedlabel.tools.faults.history import HistoryFile, read_history
 from fedlabel.tools.faults.layout import open_cluster
 from fedlabel.tools.faults.report import create_report, format_report
@@ -41,6 +41,13 @@ def faults() -> None:
     help="As in the federation file. With 0, rounds are several times as fast.",
 )
 @click.option("--sites", "site_count", type=SITE_COUNT, default=3)
+@click.option(
+    "--optional-sites",
+    "optional_site_count",
+    type=click.IntRange(0, 32),
+    default=0,
+    help="Further sites, which the kinds named absence need.",
+)
 @click.option("--experts", "expert_count", type=click.IntRange(1, 1000), default=120)
 @click.option("--workers", "worker_count", type=click.IntRange(2), default=2, help="At each site.")
 @click.option(
@@ -72,6 +79,10 @@ def run_faults(
     **cluster_options: Any,
 ) -> None:
     """Inject faults into a local cluster under load. Exits with status 1 after a violation."""
+    if not cluster_options["optional_site_count"]:
+        if names := ", ".join(sorted(ABSENCE_PROCEDURES.keys() & kinds)):
+            raise click.UsageError(f"--kind {names} needs --optional-sites")
+        kinds = kinds or tuple(name for name in FAULT_NAMES if name not in ABSENCE_PROCEDURES)
     cluster_directory = directory or Path(tempfile.mkdtemp(prefix="fedlabel-faults-"))
     print_progress(f"Starting the cluster in {cluster_directory}")
     cluster = open_cluster(cluster_directory, **cluster_options)

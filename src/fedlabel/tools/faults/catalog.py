@@ -10,7 +10,14 @@ from typing import NamedTuple
 
 from fedlabel.storage.node.config import STORE_ROLES, Role
 from fedlabel.tools.faults import injection
-from fedlabel.tools.faults.procedures import draws, labels, maintenance, membership, recovery
+from fedlabel.tools.faults.procedures import (
+    absences,
+    draws,
+    labels,
+    maintenance,
+    membership,
+    recovery,
+)
 from fedlabel.tools.faults.procedures.commands import Operator
 from fedlabel.tools.faults.testbed import Testbed
 
@@ -44,6 +51,10 @@ def _create_node_chooser(*roles: Role) -> NodeChooser:
 
 def _choose_site(testbed: Testbed) -> list[str]:
     return testbed.list_nodes(testbed.random.choice(testbed.cluster.description.sites).name)
+
+
+def _choose_required_site(testbed: Testbed) -> list[str]:
+    return testbed.list_nodes(testbed.random.choice(testbed.cluster.federation.required_site_names))
 
 
 def _choose_organization(testbed: Testbed) -> list[str]:
@@ -119,7 +130,7 @@ FAULT_KINDS = {
     ),
     # The prepare phase waits until each site has a server whose clock agrees with the others'.
     "wrong-organization-clock": FaultKind(
-        _choose_site, injection.skew_clocks, count_effects=_has_invalid_time
+        _choose_required_site, injection.skew_clocks, count_effects=_has_invalid_time
     ),
     "wrong-coordinator-clock": FaultKind(
         lambda testbed: testbed.cluster.find_nodes(Role.COORDINATOR),
@@ -137,6 +148,24 @@ FAULT_KINDS = {
         _choose_coordinator, injection.send_simultaneous_ticks, requires_progress=True
     ),
 }
+ABSENCE_PROCEDURES: dict[str, Callable[[Operator], str | None]] = {
+    "absence": absences.run_without_site,
+    "absence-in-draw": partial(absences.run_without_site, is_in_draw=True),
+    "absence-killed": partial(absences.run_without_site, is_in_draw=True, is_killed=True),
+    "absence-in-return": absences.interrupt_return,
+    "absence-restore": partial(recovery.restore_site, lost_roles=STORE_ROLES, is_absent=True),
+    "absence-old-store": partial(recovery.roll_back_site_store, is_absent=True),
+    "absence-add-class": partial(absences.run_without_site, run_procedure=labels.add_class),
+    "absence-join": partial(absences.run_without_site, run_procedure=membership.join_site),
+    "absence-rotate-keys": partial(
+        absences.run_without_site, run_procedure=maintenance.rotate_keys
+    ),
+}
+"""They need an optional site."""
+_EXCLUSIVE_PROCEDURES = ABSENCE_PROCEDURES | {
+    "suspend-unreachable": absences.suspend_unreachable_site
+}
+"""Each is a step of its own, because a restart of the site's nodes would end its partition."""
 PROCEDURES: dict[str, Callable[[Operator], str | None]] = {
     "backup": recovery.back_up_site,
     "restore-intact-site": partial(recovery.restore_site, lost_roles=()),
@@ -160,6 +189,7 @@ PROCEDURES: dict[str, Callable[[Operator], str | None]] = {
     "cancel-picks": labels.cancel_picks,
     "erase": labels.erase_group,
     "change-drawn-units": draws.change_drawn_units,
+    **_EXCLUSIVE_PROCEDURES,
 }
 OVERLAPPING_NAMES = [name for name, kind in FAULT_KINDS.items() if kind.can_overlap]
 OVERLAP = "overlap"
@@ -170,7 +200,7 @@ FAULT_NAMES = (*FAULT_KINDS, OVERLAP, *PROCEDURES)
 def _get_category(name: str) -> str:
     """Only names of one category share a step."""
     if not (kind := FAULT_KINDS.get(name)):
-        return "procedure" if name in PROCEDURES else name
+        return "procedure" if name in PROCEDURES.keys() - _EXCLUSIVE_PROCEDURES else name
     is_alone = kind.is_site_cut_off or kind.count_effects or name == "kill-everything"
     return (
         name if is_alone else f"requires_progress={kind.requires_progress}, {kind.starts_in_draw}"
@@ -188,7 +218,7 @@ def plan_faults(names: Sequence[str], fault_count: int | None, seed: int) -> lis
         steps, shuffled = [], sorted(generator.sample(names, len(names)), key=_get_category)
         for category, group in itertools.groupby(shuffled, _get_category):
             size, extra_count = (2, min(5, len(overlapping))) if category == "procedure" else (3, 0)
-            while step := list(itertools.islice(group, size)):
+            while step := list(itertools.islice(group, 1 if category in PROCEDURES else size)):
                 steps.append(step + generator.sample(overlapping, extra_count))
         for step in generator.sample(steps, len(steps)):
             plan.append(step[:fault_count])

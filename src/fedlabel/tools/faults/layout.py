@@ -1,6 +1,7 @@
 """The files of a fault run: a local cluster in which each organization is operated on its own."""
 
 import contextlib
+import dataclasses
 import sys
 from collections.abc import Iterator
 from pathlib import Path
@@ -8,7 +9,7 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
-from fedlabel.core.federation import Member, Shift, TimingSettings
+from fedlabel.core.federation import DEFAULT_PRIVACY, Member, Shift, TimingSettings
 from fedlabel.errors import InvalidInputError
 from fedlabel.operations.cluster.builder import ClusterBuilder
 from fedlabel.operations.cluster.local import LocalCluster
@@ -34,6 +35,7 @@ _FRAME_SECONDS = 0.2
 ALL_DAY = {"shifts": (Shift(0, 24, 2),), "daily_label_capacity": 600}
 """What each site declares, except under the procedure `shifts`."""
 ON_CALL_HOURLY_CAPACITY = 120
+OPTIONAL_WAIT_HOURS = 1
 
 
 def list_configs(cluster: LocalCluster, site: str | None) -> list[NodeConfig]:
@@ -76,6 +78,7 @@ def open_cluster(
     manual_rounds: bool,
     max_hold_factor: float = 0,
     is_on_call: bool = False,
+    optional_site_count: int = 0,
 ) -> LocalCluster:
     """Write a cluster of very uneven sites behind proxies, or open that of an earlier run."""
     if sys.platform != "linux":
@@ -84,6 +87,7 @@ def open_cluster(
         return LocalCluster(directory)
     if any(directory.glob("*")):  # Faults erase data.
         raise InvalidInputError(f"{directory} must be empty, or hold an earlier fault run")
+    required_count, site_count = site_count, site_count + optional_site_count
     names = [f"site_{index}" for index in range(site_count)]
     weights = list(map(get_site_weight, names))
     spare_count = max(0, expert_count - 2 * site_count)
@@ -94,14 +98,19 @@ def open_cluster(
         _create_site_spec(name, count, worker_count + (name == names[0]), hourly_capacity)
         for name, count in zip(names, counts, strict=True)
     ]
+    for index, site in enumerate(sites[required_count:], required_count):
+        calendar = replace(site.calendar, max_wait_hours=OPTIONAL_WAIT_HOURS)
+        sites[index] = dataclasses.replace(site, calendar=calendar)
     scale = 3 if manual_rounds else 1  # Manual rounds can draw several times in a batch.
     timing = TimingSettings(_ROUND_SECONDS // scale, manual_rounds, max_hold_factor=max_hold_factor)
     budget = max(_MIN_DAILY_LABEL_BUDGET, _DAILY_LABELS_PER_EXPERT * expert_count)
     budget = scale * min(budget, _MAX_DAILY_LABEL_BUDGET)
     overrides = {"timing": timing, "daily_label_budget": budget}
+    if optional_site_count:  # Three required sites then suffice.
+        overrides["privacy"] = replace(DEFAULT_PRIVACY, max_colluder_count=1)
     cluster = LocalCluster.create(directory, ClusterSpec(CLASSES, FEATURE_COUNT, sites, overrides))
-    for site in [None, *names]:
-        _separate_organization(cluster, site)
+    for name in [None, *names]:
+        _separate_organization(cluster, name)
     move_listeners(cluster)
     return cluster
 

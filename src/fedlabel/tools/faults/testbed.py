@@ -12,6 +12,7 @@ from collections.abc import Callable, Collection, Iterator
 from functools import partial
 
 from fedlabel.core.mechanisms.draw import DrawQuery
+from fedlabel.core.state import PublicState
 from fedlabel.errors import InvalidInputError, UnavailableError
 from fedlabel.operations.cluster.local import LocalCluster
 from fedlabel.operations.deployment.processes import get_log_file
@@ -169,6 +170,13 @@ class Testbed:
         sites = self.workload.coordinator.get_connection().get_status()["sites"]
         return {site["name"]: site["waiting_reason"] for site in sites if site["waiting_reason"]}
 
+    def read_public_state(self) -> PublicState:
+        async def read_state() -> PublicState:
+            async with open_store(get_server(self.cluster, None)) as store:
+                return await open_alliance_log(store).refresh()
+
+        return asyncio.run(read_state())
+
     def retry_call(self, condition: str, function: Callable[[], object]) -> None:
         self.wait_until(condition, lambda: [function()])
 
@@ -239,6 +247,10 @@ class Testbed:
     def wait_for_recovery(self) -> None:
         """A second disk may fail only when every copy of the data has been restored."""
         self.retry_call("every node is ready", self._check_readiness)
+        if any(site.is_optional for site in self.cluster.federation.members):
+            self.wait_for_rounds(
+                "every optional site is back", lambda: not self.read_public_state().absent_sites
+            )
         start_time, workload = time.time(), self.workload
         seconds = BATCH_TIMEOUT_SECONDS if self.has_shifts() else RECOVERY_TIMEOUT_SECONDS
         self.wait_for_version(seconds)

@@ -30,16 +30,22 @@ class Operator:
         self.initial_hourly_capacity = testbed.cluster.federation.members[0].hourly_label_capacity
         self.backups: dict[str, dict[Path, float]] = {}
         """For each site, the start time of the backup in each directory."""
+        self.absent_sites: set[str] = set()
+        """They install no federation file until they return."""
         self._effect_counts: dict[str, int] = {}
         self._reserved: set[str | None] = set()
         self._reservation_changed = threading.Condition()
 
-    def choose_site(self, is_active: bool = False) -> str:
-        """Return a site that has joined. Unless it `is_active`, it may be leaving or suspended."""
+    def choose_site(self, is_required: bool = False) -> str:
+        """Return a site that has joined. By default it may be optional, leaving or suspended."""
         sites, federation = dict(self.testbed.workload.sites), self.testbed.cluster.federation
-        names = federation.select_active().site_names if is_active else sites
+        names = federation.required_site_names if is_required else sites
         joined = [name for name, site in sites.items() if site.has_joined and name in names]
         return self.testbed.random.choice(joined)
+
+    def choose_optional_site(self) -> str:
+        members = self.testbed.cluster.federation.members
+        return self.testbed.random.choice([site.name for site in members if site.is_optional])
 
     @contextlib.contextmanager
     def reserve(self, *keys: str | None) -> Iterator[None]:
@@ -56,10 +62,10 @@ class Operator:
 
     @contextlib.contextmanager
     def reserve_site(self, *keys: str) -> Iterator[str]:
-        """Reserve a random site too. With the `FEDERATION`, it is an active member."""
+        """Reserve a random site too. With the `FEDERATION`, it is a required member."""
         with self.reserve(*keys):
             while True:
-                with self.reserve(site := self.choose_site(is_active=FEDERATION in keys)):
+                with self.reserve(site := self.choose_site(is_required=FEDERATION in keys)):
                     if site in self.testbed.workload.sites:
                         yield site
                         return
@@ -92,6 +98,7 @@ class Operator:
         """Install that copy at one organization after another, in a random order."""
         cluster = self.testbed.cluster
         self.testbed.history.append_event(RosterChange.from_federation(cluster.federation))
+        skipped_sites = self.absent_sites.union(skipped_sites)
         names = (site.name for site in cluster.description.sites if site.name not in skipped_sites)
         organizations = [None, *names]
         for site in self.testbed.random.sample(organizations, len(organizations)):

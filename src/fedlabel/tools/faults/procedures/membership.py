@@ -13,7 +13,13 @@ from fedlabel.tools.faults.testbed import Testbed
 
 _END_OF_TIME = 1e18
 """JSON has no infinity."""
-_LEAVING_SITE_COUNTS = {"remove": 1, "evict": 1, "suspend": 1, "remove-and-evict": 2}
+_LEAVING_SITE_COUNTS = {
+    "remove": 1,
+    "evict": 1,
+    "suspend": 1,
+    "suspend-unreachable": 1,
+    "remove-and-evict": 2,
+}
 
 
 def plan_roster_changes(operator: Operator, names: Sequence[str]) -> list[str]:
@@ -56,7 +62,7 @@ def remove_sites(operator: Operator, evictions: Sequence[bool]) -> str:
     testbed, names = operator.testbed, list[str]()
     with operator.reserve_site(FEDERATION) as first_name:
         for is_evicted in evictions:
-            names.append(name := operator.choose_site(is_active=True) if names else first_name)
+            names.append(name := operator.choose_site(is_required=True) if names else first_name)
             testbed.history.append_event(RefusalPeriod(time.time(), _END_OF_TIME, name))
             if is_evicted:
                 _shut_down_site(testbed, name)

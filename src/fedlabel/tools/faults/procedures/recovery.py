@@ -7,6 +7,7 @@ import shutil
 import tempfile
 import time
 from collections.abc import Iterator, Sequence
+from contextlib import AbstractContextManager
 from datetime import datetime
 from pathlib import Path
 
@@ -16,6 +17,7 @@ from fedlabel.tools.faults.frames import create_upload, parse_site_index
 from fedlabel.tools.faults.history import SiteRestore
 from fedlabel.tools.faults.injection import Target, copy_disks, erase_disks
 from fedlabel.tools.faults.layout import get_organization
+from fedlabel.tools.faults.procedures.absences import omit_site
 from fedlabel.tools.faults.procedures.commands import FEDERATION, Operator
 from fedlabel.tools.faults.testbed import Testbed
 
@@ -110,14 +112,32 @@ def back_up_site(operator: Operator) -> str:
     return site
 
 
-def restore_site(operator: Operator, lost_roles: Sequence[Role], is_in_draw: bool = False) -> str:
+def _reserve_site(operator: Operator, is_absent: bool) -> AbstractContextManager[str]:
+    """No other procedure runs during an absence."""
+    if is_absent:
+        return contextlib.nullcontext(operator.choose_optional_site())
+    return operator.reserve_site()
+
+
+def _omit_site(operator: Operator, site: str, is_absent: bool) -> AbstractContextManager[None]:
+    """The site's restarted servers are no longer cut off, so it returns after its repair."""
+    is_in_draw = is_absent and operator.testbed.random.random() < 0.5
+    return omit_site(operator, site, is_in_draw) if is_absent else contextlib.nullcontext()
+
+
+def restore_site(
+    operator: Operator,
+    lost_roles: Sequence[Role],
+    is_in_draw: bool = False,
+    is_absent: bool = False,
+) -> str:
     """Erase the disks of a site's nodes with `lost_roles`, and restore a backup."""
     testbed, are_workers_lost = operator.testbed, Role.WORKER in lost_roles
-    with operator.reserve_site() as site:
+    with _reserve_site(operator, is_absent) as site:
         directory, backup_time = _choose_backup(operator, site)
         if is_in_draw:
             testbed.wait_for_draw()
-        with testbed.allow_refusals(site):
+        with _omit_site(operator, site, is_absent), testbed.allow_refusals(site):
             with _stop_servers(testbed, site):
                 testbed.collector.read_pool(site)
                 if lost_roles:
@@ -129,13 +149,13 @@ def restore_site(operator: Operator, lost_roles: Sequence[Role], is_in_draw: boo
     return site
 
 
-def roll_back_site_store(operator: Operator) -> str:
+def roll_back_site_store(operator: Operator, is_absent: bool = False) -> str:
     """Return all three store disks to a snapshot, run the servers on them, and then recover."""
     testbed = operator.testbed
-    with operator.reserve_site() as site:
+    with _reserve_site(operator, is_absent) as site:
         snapshot_time = time.time()
         _copy_store(testbed, site)
-        with testbed.allow_refusals(site):
+        with _omit_site(operator, site, is_absent), testbed.allow_refusals(site):
             with _stop_servers(testbed, site):
                 testbed.collector.read_pool(site)
                 _lose_disks(testbed, site, *STORE_ROLES, is_rollback=True)
