@@ -4,6 +4,7 @@ from collections import Counter
 from collections.abc import Iterator, Sequence
 
 from fedlabel.core.federation import SECONDS_PER_DAY
+from fedlabel.tools.faults.checks.backlogs import check_backlogs
 from fedlabel.tools.faults.checks.draws import check_draws
 from fedlabel.tools.faults.evidence import Evidence
 from fedlabel.tools.faults.history import (
@@ -18,6 +19,7 @@ from fedlabel.tools.faults.history import (
 def check_assignments(evidence: Evidence, history: Sequence[Event]) -> Iterator[str]:
     yield from _check_deliveries(evidence, history)
     yield from check_draws(evidence, history)
+    yield from check_backlogs(evidence, history)
     budget = evidence.transitions[-1].after.get_federation().daily_label_budget
     for day, count in count_daily_assignments(evidence).items():
         if count > budget:

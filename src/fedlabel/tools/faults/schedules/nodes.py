@@ -7,8 +7,8 @@ from dataclasses import dataclass
 from typing import Any, TypeVar
 
 from fedlabel.core import codec
-from fedlabel.core.entries import Step
-from fedlabel.core.messages import Reply, Request
+from fedlabel.core.mechanisms.draw import DrawQuery
+from fedlabel.core.messages import Reply, Request, StepRequest
 from fedlabel.errors import UnavailableError
 from fedlabel.services.coordinator.driver import RoundDriver
 from fedlabel.services.site.rounds.participant import Participant
@@ -26,8 +26,10 @@ T = TypeVar("T")
 
 @dataclass
 class PlannedOutage:
-    message_count: int | None
-    """The requests and replies that still pass. With `None`, all pass until a round ends."""
+    message_count: int
+    """The requests and replies that still pass."""
+    waits_for_draw: bool
+    """The count starts with the request for a draw."""
     cut_off_site: Callable[[str], None]
 
 
@@ -74,12 +76,11 @@ class SimulatedNodes:
     def pass_message(self, site_name: str, request: Request | None = None) -> None:
         """Raise if the link of the site is cut, or if this request or reply starts its outage."""
         if site_name not in self.cut_off_sites and (outage := self.planned_outages.get(site_name)):
-            if outage.message_count is None:
-                proposals = request.proposals if request else ()
-                is_due = any(not isinstance(item.entry.action, Step) for item in proposals)
-            else:
-                is_due, outage.message_count = not outage.message_count, outage.message_count - 1
-            if is_due:
+            if isinstance(request, StepRequest):
+                query = getattr(request.proposal.entry.action, "query", None)
+                outage.waits_for_draw &= not isinstance(query, DrawQuery)
+            outage.message_count -= not outage.waits_for_draw
+            if outage.message_count < 0:
                 self.planned_outages.pop(site_name).cut_off_site(site_name)
         if site_name in self.cut_off_sites:
             raise UnavailableError(f"{site_name} is cut off")

@@ -9,6 +9,8 @@ from fedlabel.tools.faults.schedules.nodes import PlannedOutage, SimulatedNodes
 
 _MAX_MESSAGE_COUNTS = (4, 24)
 """The first covers the prepare phase, and with it a return. The second covers a whole round."""
+_DRAW_MESSAGE_COUNTS = (0, 1, 2, 2)
+"""The site misses the draw, its reply is lost, or it misses only the commit."""
 _MAX_DELAY_SECONDS = (0.0, 0.5, 10.0)
 _STALL_SECONDS = 4.0
 _CALENDAR_STEP_SECONDS = 4 * 3600
@@ -72,10 +74,9 @@ class Outages:
         return [site.name for site in self._alliance.federation.members if site.is_optional]
 
     def _plan_outage(self, name: str) -> None:
-        """The site is cut off after some messages, or else just before the end of a round."""
         generator = self._random
         message_count = generator.randrange(generator.choice(_MAX_MESSAGE_COUNTS))
-        is_at_end = generator.random() < 0.3
-        self._nodes.planned_outages[name] = PlannedOutage(
-            None if is_at_end else message_count, self.cut_off_site
-        )
+        if waits_for_draw := generator.random() < 0.4:
+            message_count = generator.choice(_DRAW_MESSAGE_COUNTS)
+        outage = PlannedOutage(message_count, waits_for_draw, self.cut_off_site)
+        self._nodes.planned_outages[name] = outage
