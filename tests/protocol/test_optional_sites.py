@@ -20,7 +20,10 @@ from fedlabel.core.replies import summarize_reply
 from fedlabel.errors import InvalidInputError, UnavailableError
 from fedlabel.learning.settings import get_versions
 from fedlabel.operations.deployment import federation_edits
-from fedlabel.tools.simulation.in_process import InProcessSite
+from fedlabel.services.coordinator.driver import RoundDriver
+from fedlabel.services.site.rounds.state import open_site_log
+from fedlabel.tools.audit.replay import LogAuditor
+from fedlabel.tools.simulation.in_process import InProcessSite, derive_masking_key
 from fedlabel.tools.simulation.seeded_noise import SeededNoise
 from tests.support.protocol import (
     create_alliance,
@@ -265,6 +268,12 @@ async def test_returning_site_applies_the_commit_that_it_missed(interruption_cou
     assert await get_label_versions(site, labeled) == {2}
     assert (await site.models.get_lineage(2)).members == (*REQUIRED, "e")
     assert len(await label_queue(site)) == slot_count
+    await run_batch(alliance)
+    state, records = await open_site_log(site.store).read_history()
+    replay = LogAuditor(state, [derive_masking_key("e")])
+    await replay.check_records(site.store, records)
+    assert replay.message_digests
+    assert not replay.list_violations()
 
 
 async def test_site_with_a_commit_that_the_others_aborted_cannot_rejoin():
@@ -339,6 +348,23 @@ async def test_new_class_and_new_site_do_not_need_an_absent_site():
     site.federation, alliance.intercept = None, None
     version = (await run_batch(alliance)).model_version
     assert (await site.models.get_lineage(version)).members == tuple("abcdefg")
+
+
+async def test_coordinator_whose_clock_is_ahead_omits_no_site_early():
+    alliance = create_optional_alliance()
+    await alliance.run_next_round()
+    alliance.driver = RoundDriver(
+        lambda: alliance.federation,
+        alliance.store,
+        alliance,
+        clock=lambda: alliance.time + SECONDS_PER_DAY,
+    )
+    alliance.cut_off("e")
+    task = await alliance.start_blocked_round()
+    await asyncio.sleep(0.5)
+    assert alliance.driver.waiting_reasons == {"e": "unreachable"}
+    alliance.intercept = None
+    assert (await asyncio.wait_for(task, 30)).absent_sites == ()
 
 
 async def test_site_with_a_wrong_clock_is_omitted():

@@ -9,16 +9,21 @@ import click
 from msgspec.structs import replace
 
 from fedlabel.cli.federation import OPTIONAL_EXPOSURE
-from fedlabel.cli.options import INPUT_FILE, image_directory_option, organization_option
+from fedlabel.cli.options import (
+    INPUT_FILE,
+    image_bucket_option,
+    image_directory_option,
+    organization_option,
+)
 from fedlabel.cli.output import print_progress, print_result
 from fedlabel.core.federation import WEEKDAYS, CoordinatorSettings, Member, Shift, Weekday
 from fedlabel.learning.calendars import validate_new_calendar
 from fedlabel.operations.deployment.company_certificate import install_company_certificate
-from fedlabel.operations.deployment.membership import compute_fingerprint
 from fedlabel.operations.deployment.organization import Organization
 from fedlabel.operations.deployment.rotation import rotate_keys
 from fedlabel.operations.deployment.setup import create_coordinator, create_site
 from fedlabel.operations.deployment.topology import COORDINATOR_PREFIX, Topology
+from fedlabel.storage.node.federation_file import compute_fingerprint
 from fedlabel.storage.node.files import read_toml
 from fedlabel.storage.node.tls import get_company_files, read_expiry_time
 
@@ -143,6 +148,7 @@ site = click.Group("site")
 )
 @click.option("--workers", default=2, help="The number of workers.")
 @image_directory_option
+@image_bucket_option
 def initialize_site(
     directory: Path,
     name: str,
@@ -151,6 +157,7 @@ def initialize_site(
     listen: str | None,
     workers: int,
     image_directory: Path | None,
+    image_buckets: tuple[str, ...],
     max_wait_hours: float | None,
     **declarations: Any,
 ) -> None:
@@ -161,7 +168,7 @@ def initialize_site(
         member = replace(member, max_wait_hours=max_wait_hours)
         print_progress(OPTIONAL_EXPOSURE)
     validate_new_calendar(member)
-    path = create_site(Organization(directory), topology, member, image_directory)
+    path = create_site(Organization(directory), topology, member, image_directory, image_buckets)
     _print_created(path, compute_fingerprint(read_toml(path, Member)))
 
 

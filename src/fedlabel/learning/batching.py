@@ -14,7 +14,7 @@ from fedlabel.core.batches import Batch, Budget
 from fedlabel.core.federation import EPOCH_DATE, SECONDS_PER_DAY, Federation, Member
 from fedlabel.core.mechanisms.draw import Padding, SiteSlots
 from fedlabel.errors import InvalidInputError
-from fedlabel.learning import slot_plans
+from fedlabel.learning import reservations, slot_plans
 from fedlabel.learning.calendars import (
     compute_daily_slot_count,
     compute_slack_seconds,
@@ -24,10 +24,17 @@ from fedlabel.learning.calendars import (
     get_frame_seconds,
 )
 from fedlabel.learning.slot_plans import MIN_PICK_COUNT, SlotPlan
-from fedlabel.learning.teams import Teams, compute_pool_share, fit_filled_batch, select_teams
+from fedlabel.learning.teams import (
+    Teams,
+    compute_pool_share,
+    fit_filled_batch,
+    select_pacing_teams,
+    select_teams,
+)
 
 _SEARCH_STEP_SECONDS = 1800
-_SEARCH_DAY_COUNTS = (8, 64, 512)
+_SEARCH_RANGES = ((0.1, 1), (8, 1), (64, 8), (512, 64))
+"""The days of each search for the end of a batch, and the factor of its step."""
 _MIN_LAST_PICK_COUNT = 8
 _MIN_ON_CALL_SHARE = 1 / 3
 """Blanks are used if they give a day at least this share of the picks that fillers would."""
@@ -45,6 +52,7 @@ class DrawPlan(NamedTuple):
     ordinary_count: int = 0
     pool_share: float = 1.0
     """The part of the pool at `sites`. The picks of all pools are `pick_count` divided by it."""
+    reserved_count: int = 0
 
 
 class _TeamLoad(NamedTuple):
@@ -59,6 +67,7 @@ def validate_daily_budget(federation: Federation) -> None:
             f"daily_label_budget must be at least {site_count}, one label for each site with "
             f"experts, not {federation.daily_label_budget}"
         )
+    reservations.validate_request_quota(federation)
 
 
 def is_anyone_working(federation: Federation, time: int) -> bool:
@@ -93,16 +102,15 @@ def list_common_rounds(federation: Federation, day: int) -> np.ndarray:
 
 
 @functools.lru_cache(maxsize=32)
-def find_on_call_plan(federation: Federation, day: int) -> SlotPlan | None:
-    """Return the plan of all of the day's picks, if each common round can draw some."""
-    if not (round_count := len(list_common_rounds(federation, day))):
-        return None
-    plan = slot_plans.plan_on_call_day(federation, round_count)
+def is_on_call_day(federation: Federation, day: int) -> bool:
+    """Return whether each common round can draw some picks, whichever optional sites take part."""
+    federation = select_pacing_teams(federation)
+    if not (federation.staffed_members and len(times := list_common_rounds(federation, day))):
+        return False
+    plan = slot_plans.plan_on_call_day(federation, len(times))
     filled = slot_plans.plan_filled_batch(federation)
     filled_count = filled.pick_count * slot_plans.count_daily_batches(federation, filled)
-    return (
-        plan if plan.pick_count >= max(MIN_PICK_COUNT, _MIN_ON_CALL_SHARE * filled_count) else None
-    )
+    return plan.pick_count >= max(MIN_PICK_COUNT, _MIN_ON_CALL_SHARE * filled_count)
 
 
 def _divide_budget(teams: Teams, budget: Budget, shares: np.ndarray) -> np.ndarray | None:
@@ -112,6 +120,7 @@ def _divide_budget(teams: Teams, budget: Budget, shares: np.ndarray) -> np.ndarr
     bound = budget.compute_claim_bound(dict(zip(names, counts.tolist(), strict=True)))
     if (spare_count := teams.daily_label_budget - bound) < 0:
         return None
+    shares = reservations.add_quota_shares(teams.federation, shares)
     # The sum of the allowances is piecewise linear in the total that the shares divide.
     totals = np.append(np.sort(counts / shares), (counts / shares).max() + spare_count)
     sums = np.maximum(counts, totals[:, None] * shares).sum(axis=1)
@@ -139,7 +148,7 @@ def _plan_manual_draw(teams: Teams, budget: Budget) -> DrawPlan | None:
 
 
 def _plan_filled_draw(teams: Teams, budget: Budget) -> DrawPlan | None:
-    plan = slot_plans.plan_filled_batch(federation := teams.federation)
+    plan = slot_plans.plan_filled_draw(federation := teams.federation, budget.draw_count)
     if (allowances := _divide_budget(teams, budget, plan.allowance_shares)) is None:
         return None
     sites = [budget.get_site(site.name) for site in federation.staffed_members]
@@ -159,6 +168,7 @@ def _plan_filled_draw(teams: Teams, budget: Budget) -> DrawPlan | None:
     return draw._replace(
         sites=dict(itertools.compress(draw.sites.items(), has_room | (counts == 0))),
         ordinary_count=slot_plans.count_ordinary_units(federation, plan),
+        reserved_count=plan.reserved_count,
     )
 
 
@@ -179,12 +189,15 @@ def _plan_blank_draw(
     share = min(1, (draw_allowances / planned)[is_pacing].min())
     remaining_count = total * share - budget.frame_estimate
     count = min(remaining_count, max(MIN_PICK_COUNT, remaining_count / round_count))
+    draw_count = min(len(list_common_rounds(federation, budget.day)), total / MIN_PICK_COUNT)
+    reserved_count = reservations.count_reserved_slots(federation, budget.draw_count, draw_count)
     while count >= _MIN_LAST_PICK_COUNT:
         limit = day_plan.class_limit * count / total
-        slot_counts = slot_plans.count_round_slots(federation, count, limit)
+        slot_counts = slot_plans.count_round_slots(federation, count, limit) + reserved_count
         if np.all((slot_counts <= day_plan.slot_counts)[is_pacing]):
             plan = SlotPlan(count, limit, slot_counts, day_plan.allowance_shares)
-            return _create_plan(federation, "blanks", plan, allowances, draw_allowances)
+            draw = _create_plan(federation, "blanks", plan, allowances, draw_allowances)
+            return draw._replace(reserved_count=reserved_count)
         count *= 0.97
     return None
 
@@ -198,15 +211,29 @@ def plan_draw(
     late_sites: Collection[str] = (),
 ) -> DrawPlan | None:
     """Return the draw of a round at `time`. A timed round's batch must have no slots yet."""
-    teams = select_teams(federation, budget, late_sites)
-    if (plan := _plan_team_draw(teams, budget, time, is_timed, is_scheduled)) is None:
+    is_on_call = is_timed and is_on_call_day(federation, budget.day)
+    # A day's plan with blanks holds for all of its rounds, so it keeps the sites that are late now.
+    teams = select_teams(federation, budget, () if is_on_call else late_sites)
+    if not teams.federation.staffed_members:
+        return None
+    if not is_timed:
+        plan = _plan_manual_draw(teams, budget)
+    elif is_on_call:
+        plan = _plan_on_call_draw(teams, budget, time, is_scheduled)
+    elif is_scheduled and not is_anyone_working(teams.federation, time):
+        return None
+    else:
+        plan = _plan_filled_draw(fit_filled_batch(teams, budget), budget)
+    if plan is None:
         return None
     sites = {
         site.name: replace(slots, wait_seconds=_plan_wait(site, federation, plan.padding, time))
         for site in federation.staffed_members
-        if (slots := plan.sites.get(site.name))
+        if site.name not in late_sites and (slots := plan.sites.get(site.name))
     }
-    return plan._replace(sites=sites, pool_share=compute_pool_share(federation, sites))
+    share = compute_pool_share(federation, sites)
+    count = plan.pick_count * share / compute_pool_share(federation, plan.sites)
+    return plan._replace(sites=sites, pick_count=count, pool_share=share) if sites else None
 
 
 def _plan_wait(site: Member, federation: Federation, padding: Padding, time: int) -> int | None:
@@ -217,22 +244,16 @@ def _plan_wait(site: Member, federation: Federation, padding: Padding, time: int
     return site.max_wait_seconds
 
 
-def _plan_team_draw(
-    teams: Teams, budget: Budget, time: int, is_timed: bool, is_scheduled: bool
+def _plan_on_call_draw(
+    teams: Teams, budget: Budget, time: int, is_scheduled: bool
 ) -> DrawPlan | None:
-    if not (federation := teams.federation).staffed_members:
-        return None
-    if not is_timed:
-        return _plan_manual_draw(teams, budget)
-    if day_plan := find_on_call_plan(federation, budget.day):
-        times, period = list_common_rounds(federation, budget.day), federation.timing.round_seconds
-        remaining_times = times[times > time - period / 2]
-        if len(remaining_times) and remaining_times[0] <= time + period / 2:
-            return _plan_blank_draw(teams, budget, day_plan, len(remaining_times))
-        return None if is_scheduled else _plan_blank_draw(teams, budget, day_plan, len(times))
-    if is_scheduled and not is_anyone_working(federation, time):
-        return None
-    return _plan_filled_draw(fit_filled_batch(teams, budget), budget)
+    federation = teams.federation
+    times, period = list_common_rounds(federation, budget.day), federation.timing.round_seconds
+    day_plan = slot_plans.plan_on_call_day(federation, len(times))
+    remaining_times = times[times > time - period / 2]
+    if len(remaining_times) and remaining_times[0] <= time + period / 2:
+        return _plan_blank_draw(teams, budget, day_plan, len(remaining_times))
+    return None if is_scheduled else _plan_blank_draw(teams, budget, day_plan, len(times))
 
 
 @functools.lru_cache(maxsize=16)
@@ -255,8 +276,9 @@ def find_end_time(
             return int(index)
         return int(min(index, times.searchsorted(start_time + load.wait_seconds)))
 
-    for search_day_count in _SEARCH_DAY_COUNTS:
-        offsets = np.arange(step, search_day_count * SECONDS_PER_DAY, step)
+    for day_count, factor in _SEARCH_RANGES:
+        end_offset = max(2 * step, int(day_count * SECONDS_PER_DAY))
+        offsets = np.arange(step * factor, end_offset, step * factor)
         times = start_time - start_time % period + offsets
         index = max(
             (find_index(load, times) for load in loads),
@@ -264,7 +286,6 @@ def find_end_time(
         )
         if index < len(times):
             return int(times[index])
-        step *= 8
     return int(times[-1])
 
 
