@@ -10,14 +10,23 @@ from fedlabel.tools.faults.history import Claim, Event, select_events
 
 
 def check_backlogs(evidence: Evidence, history: Sequence[Event]) -> Iterator[str]:
-    """Count a frame on every day from its release to its claim, up to its site's allowance."""
+    """Count a frame on every day from its release to its claim, up to its site's allowance.
+
+    The sites of a day's last draw count with their whole allowance.
+    """
     steps = evidence.transitions
     if any(step.entry.time < step.before.time for step in steps):
         return  # The log's days are not those of the claims.
     file, totals = steps[-1].after.federation_file, Counter[int]()
     assert file is not None
+    last_draws = {query.day: query for step in steps if (query := step.committed_query)}
     for name in evidence.sites.keys() & file.site_names:
-        totals.update(_count_claimable_frames(evidence, name, history))
+        allowances = {
+            day: query.sites[name].claim_allowance
+            for day, query in last_draws.items()
+            if name in query.sites
+        }
+        totals.update(_count_claimable_frames(evidence, name, history) | allowances)
     for day, count in totals.items():
         if count > file.daily_label_budget:
             yield f"experts could have claimed {count} frames on day {day}, beyond the budget"

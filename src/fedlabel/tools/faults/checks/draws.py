@@ -77,7 +77,7 @@ def _check_assignments(evidence: Evidence, name: str, history: Sequence[Event]) 
             frame = record.frame
             if (
                 record.is_imported
-                and evidence.sites[name].has_lost_label(record, losable_ids)
+                and (not record.expert or evidence.sites[name].has_lost_label(record, losable_ids))
                 and (record.assignment_id, tuple(frame.features.tolist())) in imported_frames
             ):
                 frame = drawn_frames.get(frame.unit, frame)  # An import may name another frame.

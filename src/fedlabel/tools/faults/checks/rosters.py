@@ -25,7 +25,7 @@ def check_rosters(evidence: Evidence, changes: Sequence[RosterChange]) -> Iterat
     for step in evidence.transitions:
         names, leaving = set(step.site_names), set(step.after.leaving_sites)
         previous, absent = step.before.federation, set(step.absent_sites)
-        is_unchanged = previous is not None and names == set(previous.site_names)
+        is_unchanged = previous is not None and names == set(previous.site_names) - absent
         if not (is_unchanged or _is_installed(names - leaving, absent, rosters)):
             yield f"round {step.round_index} has a roster that no operator installed"
         if absent:

@@ -81,14 +81,16 @@ def run_without_site(
 
 def interrupt_return(operator: Operator) -> str:
     """Cut the site off again as soon as it has installed a snapshot."""
-    testbed, name = operator.testbed, run_without_site(operator, is_in_draw=True)
+    testbed, name = operator.testbed, operator.choose_optional_site()
     site = testbed.collector.get_site(name)
 
     def count_entries() -> int:
         testbed.collector.read_site_log(name)
         return site.count_entries()
 
-    entry_count = count_entries()
+    with _cut_off_site(testbed, name, is_killed=False):
+        _wait_for_omission(testbed, name)
+        entry_count = count_entries()
     testbed.wait_for_rounds(f"{name} starts to return", lambda: count_entries() > entry_count)
     with omit_site(operator, name, is_killed=testbed.random.random() < 0.5):
         return name
