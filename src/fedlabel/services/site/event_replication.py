@@ -6,6 +6,7 @@ a worker has missed.
 
 import asyncio
 import contextlib
+import itertools
 from collections.abc import Mapping, Sequence
 from typing import NoReturn, TypeVar
 
@@ -17,6 +18,7 @@ from fedlabel.services.site.labels.imports import IMPORT_WRITE_POLICY, LAST_IMPO
 from fedlabel.services.site.labels.pages import PAGE_SUFFIX
 from fedlabel.services.site.slot_queue import TURNS_KEY
 from fedlabel.services.web.concurrency import CoalescedRead, discard_result, run_periodically
+from fedlabel.services.web.fencing import delay_response
 from fedlabel.services.worker import event_copy
 from fedlabel.services.worker.client.links import WorkerLinks
 from fedlabel.services.worker.event_copy import Records
@@ -27,7 +29,9 @@ _MAX_WORKER_COUNT = 3
 _WAIT_SECONDS = 1.0
 _IMPORT_WAIT_SECONDS = 20.0
 _REQUEST_TIMEOUT_SECONDS = 3.0
-_PASS_INTERVAL_SECONDS = 5.0
+_RETRY_SECONDS = 2.0
+_PASS_INTERVAL_COUNT = 10
+"""A worker without a failure gets a pass after this many times `_RETRY_SECONDS`."""
 
 T = TypeVar("T")
 
@@ -44,7 +48,11 @@ class _WorkerCopy:
         self.is_silent = False
         """A request has timed out since the last pass, so no client waits for this worker."""
         self.has_failed = False
-        """The last pass or write failed."""
+        """A request has failed since the last pass."""
+
+    @property
+    def is_current(self) -> bool:
+        return bool(self._copier.revisions) and not self.has_failed
 
     async def find_missing(self, keys: list[str]) -> list[str]:
         return await self._call(event_copy.EVENTS_MISSING_PATH, keys, list[str])
@@ -107,8 +115,12 @@ class EventReplicator:
             copies = [copy for copy in self._list_copies() if not copy.is_silent]
             tasks = [self._track(copy.send_commit(expected, writes, needs_pass)) for copy in copies]
             if is_acknowledged:
-                await _wait_for_first(tasks, _IMPORT_WAIT_SECONDS if is_import else _WAIT_SECONDS)
-        if IMPORT_WRITE_POLICY.lock_key in writes:
+                seconds = _IMPORT_WAIT_SECONDS if is_import else _WAIT_SECONDS
+                wait = self._track(asyncio.create_task(_wait_for_first(tasks, seconds)))
+                if is_import:
+                    wait.add_done_callback(lambda _: self._staged_pages.clear())
+                await delay_response(wait)
+        if IMPORT_WRITE_POLICY.lock_key in writes and not is_import:
             self._staged_pages.clear()
 
     async def erase_units(self, units: Sequence[int]) -> None:
@@ -118,11 +130,15 @@ class EventReplicator:
             await self._get_copy(worker).erase_records(records)
 
     async def run_passes(self) -> NoReturn:
-        await run_periodically("copying events", self.start_passes, _PASS_INTERVAL_SECONDS)
+        intervals = itertools.cycle(range(_PASS_INTERVAL_COUNT))
+        await run_periodically(
+            "copying events", lambda: self.start_passes(next(intervals) > 0), _RETRY_SECONDS
+        )
 
-    async def start_passes(self) -> None:
+    async def start_passes(self, skips_healthy: bool = False) -> None:
         for copy in self._list_copies():
-            self._track(copy.passes.start_read())
+            if not (skips_healthy and copy.is_current):
+                self._track(copy.passes.start_read())
 
     async def cancel_tasks(self) -> None:
         for task in self._tasks:
