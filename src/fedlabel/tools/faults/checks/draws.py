@@ -9,6 +9,7 @@ from fedlabel.services.site.labels.events import format_assignment_id
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.tools.faults.evidence import CommittedDraw, Evidence, index_weights
 from fedlabel.tools.faults.history import (
+    Claim,
     Event,
     LabelSave,
     SkippedImport,
@@ -56,6 +57,9 @@ def _check_assignments(evidence: Evidence, name: str, history: Sequence[Event]) 
     erased, losable_ids = list_erased_assignments(history), list_losable_ids(history, name)
     saves = (save for save in select_events(history, LabelSave) if save.site == name)
     imported_frames = {(save.assignment_id, save.features) for save in saves if save.features}
+    claimed_ids = {
+        item.assignment_id for item in select_events(history, Claim) if item.site == name
+    }
 
     def identify_frame(frame: Frame) -> str:
         assignment_id = format_assignment_id(frame.unit)
@@ -77,7 +81,10 @@ def _check_assignments(evidence: Evidence, name: str, history: Sequence[Event]) 
             frame = record.frame
             if (
                 record.is_imported
-                and (not record.expert or evidence.sites[name].has_lost_label(record, losable_ids))
+                and (
+                    record.assignment_id not in claimed_ids
+                    or evidence.sites[name].has_lost_label(record, losable_ids)
+                )
                 and (record.assignment_id, tuple(frame.features.tolist())) in imported_frames
             ):
                 frame = drawn_frames.get(frame.unit, frame)  # An import may name another frame.
