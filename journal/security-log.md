@@ -32,7 +32,7 @@ start at the system time in microseconds, so a cursor stays valid after a restor
 
 ## Floods
 
-A refusal costs a dictionary update. Equal refusals share a counter, there are at most 100 counters and an overflow counter for each
+A refusal does not wait for the store. Equal refusals share a counter, there are at most 100 counters and an overflow counter for each
 account, and a token bucket limits the events that they become. No count is dropped, only delayed.
 
 A fixed number of events in each window was rejected by calculation: 20 sources in 10 minutes allow 4.7 million events, or 1.4 GB,
@@ -56,3 +56,20 @@ of killed commands count. `serve` is left out: a restart loop would flood the fi
 ## Retention
 
 Deleting everything before `now - 400 days` would let one wrong clock erase the log. The hourly pass deletes at most two hours of events.
+
+## Cost
+
+Three alternating runs before and after the log and single sign-on, each with a whole local cluster and its client on 2 cores of a busy machine.
+
+| | Before | After |
+|---|---|---|
+| Server CPU for `GET /v1/session`, µs | 428, 416, 370 | 394, 394, 382 |
+| The same with an unknown token and a new `X-Forwarded-For` each time, over 5,000 requests | 702, 742, 510 | 942, 890, 818 |
+| A verdict with a camera's token, p50 in ms | 7.8, 7.9, 7.2 | 8.1, 6.6, 6.8 |
+| The same, p99 | 28.5, 18.4, 13.2 | 22.5, 12.1, 13.7 |
+| `POST /v1/accounts`, p50 in ms | 28.6, 27.8, 22.7 | 42.2, 33.8, 29.9 |
+| Uploads of one frame that get 429, of about 4,000 offered in 4 s | 601, 1,339, 1,387 | 373, 1,444, 1,900 |
+
+Two cores cannot take 1,000 uploads a second, so the last row shows only their overload. The store is safe from a flood, but the
+server's event loop is not: in one run of `benchmarks.latency.label_save --sites 3 --experts 12 --phases idle flood`, whose flood shared those cores and reached
+288 requests a second, the median save rose from 34 to 56 ms.
