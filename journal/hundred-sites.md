@@ -15,6 +15,10 @@ Before the second cluster, which has the same sizes:
 3. Does a margin that grows with the members keep the holds from doubling? Do verifiers whose links are warm shorten the verification?
 4. With 96 optional sites, what do rounds cost while ten of them are off, and do they rejoin?
 
+Before the third:
+
+5. The index has since become the default. Do its steps still fit before the tick at 100 sites?
+
 ## First run: every exchange had an overrun
 
 All sites were required. Five rounds trained and picked, in 3.8, 3.7, 4.5, 5.5 and 5.4 s, with 41 to 42 MB. A second scan gave the same 128 picks.
