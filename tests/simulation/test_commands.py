@@ -110,8 +110,8 @@ def test_outage_delays_all_rounds_and_the_import_of_its_site(foreign_scenario, e
 def test_rounds_go_on_without_an_optional_site_after_its_wait(foreign_scenario, engine):
     path, output = foreign_scenario / "scenario.json", foreign_scenario / "output"
     document = json.loads(path.read_text())
-    document |= {"round_count": 8, "label_imports": [], "daily_label_budget": 1000}
-    small = [{"site": n, "name": f"Plant {n}", "expert_count": 0} for n in (8, 9, 10)]
+    document |= {"round_count": 8, "label_imports": []}
+    small = [document["sites"][1] | {"site": n, "name": f"Plant {n}"} for n in (8, 9, 10)]
     document["sites"] += small
     outages = [{"start_round": 1, "round_count": 4}, {"start_round": 6, "round_count": 9}]
     document["sites"][0] |= {"max_wait_hours": 1, "outages": outages}
@@ -121,7 +121,7 @@ def test_rounds_go_on_without_an_optional_site_after_its_wait(foreign_scenario, 
 
     assert summary["waiting_round_count"] == 2
     versions = pd.read_parquet(output / "versions.parquet").set_index("round_index")["version"]
-    assert {0, 2, 5} <= set(versions.index) <= {0, 2, 3, 4, 5, 7}
+    assert list(versions.index) == [0, 2, 3, 4, 5, 7]
     assignments = pd.read_parquet(output / "assignments.parquet")
     assert set(assignments.query("site == 3")["round_index"]) == {0, 5}
     labels = pd.read_parquet(output / "labels.parquet").merge(assignments).query("site == 3")
