@@ -18,6 +18,8 @@ proxy from which every host is excluded. The cost: a bucket that is reachable on
 
 With a wrong password, three sites sent 12,000 refused `CONNECT` requests in 4 minutes. A refusal now waits 10 s.
 
+The test runs nginx 1.31. Squid 5.7 and Tinyproxy 1.11 passed it by hand, with nginx 1.22 as the reverse proxy.
+
 ## Reverse proxy
 
 The server never learns its prefix: pages use relative URLs, and the OpenAPI document has the server `.`. Reading
@@ -60,6 +62,18 @@ time. Notifications were rejected: each server has its own kind. The state file 
 
 Wrong guess: that checking the components between slashes confines a key to its prefix. SeaweedFS reads a backslash as a
 separator, and served `site/..\site-private/a.tif`. Such names are now refused.
+
+On two shared cores that also ran SeaweedFS and three sites, with 3,000 TIFF files of 77 kB and an extractor that costs
+almost nothing:
+
+| | Directory | Bucket on loopback |
+|---|---|---|
+| `ingest`, three runs each, in seconds | 6.6, 10.4, 11.7 | 9.4, 12.8, 13.9 |
+| An uncached preview, median and 99th percentile of 200, in ms | 0.8, 6.3 | 6.7, 24 |
+
+So a bucket adds about 1 ms an image, beside 150 ms for the default extractor. Listing the 3,000 keys took 0.15 s.
+
+obstore fails a whole page of a listing if one key has an empty component (STALL-160), and has no option to skip it.
 
 ## Found on the way
 

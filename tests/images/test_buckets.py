@@ -1,8 +1,10 @@
 """Images on a real S3 server: their ingestion, and which of them a site serves."""
 
 import contextlib
+import http.server
 import io
 import socket
+import threading
 
 import click
 import numpy as np
@@ -18,7 +20,7 @@ from fedlabel.errors import InvalidInputError, NotFoundError, UnavailableError
 from fedlabel.services.site.image_sources import resolve_image
 from fedlabel.storage.images.decoding import read_content
 from fedlabel.storage.images.extractor import Extractor
-from fedlabel.storage.objects import open_object_store
+from fedlabel.storage.objects import S3Settings, open_object_store
 from tests.support.extractors import write_extractor
 from tests.support.thermal_files import encode_tiff
 
@@ -164,6 +166,26 @@ def test_requests_never_reach_the_outbound_proxy(s3_server, monkeypatch, host):
         endpoint = s3_server.settings.endpoint.replace("127.0.0.1", host)
         settings = replace(s3_server.settings, endpoint=endpoint, timeout_seconds=5)
         assert open_object_store(s3_server.create_url(), settings).list_objects() == {}
+
+
+class ListingHandler(http.server.BaseHTTPRequestHandler):
+    """Amazon S3 stores such a key, whereas SeaweedFS would normalize it."""
+
+    def do_GET(self):
+        fields = "<Size>1</Size><LastModified>2027-01-01T00:00:00Z</LastModified>"
+        items = [f"<Contents><Key>{key}</Key>{fields}</Contents>" for key in ("a.tif", "b//c.tif")]
+        self.send_response(200)
+        self.end_headers()
+        self.wfile.write(f"<ListBucketResult>{''.join(items)}</ListBucketResult>".encode())
+
+
+@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="STALL-160: obstore refuses it")
+def test_key_with_an_empty_component_hides_no_other_image():
+    with http.server.HTTPServer(("127.0.0.1", 0), ListingHandler) as server:
+        threading.Thread(target=server.handle_request, daemon=True).start()
+        settings = S3Settings("id", "secret", f"http://127.0.0.1:{server.server_port}")
+        pages = open_object_store("s3://thermal", settings).iterate_pages()
+        assert next(pages)[0].name == "a.tif"
 
 
 def test_only_an_s3_url_with_an_extractor_is_a_source():
