@@ -86,6 +86,13 @@ def test_whole_site_is_restored_after_outages_of_the_server(site, s3_server):
     assert site.client.get_status()["pool"]["frame_count"] == ROW_COUNT
 
 
+def test_terminated_backup_releases_its_location(site, s3_server):
+    with run_backup(site, s3_server, s3_server.create_url()) as process:
+        process.terminate()
+        assert process.wait(30) == 128 + signal.SIGTERM
+    assert not site.client.get_status()["backup"]["is_continuous"]
+
+
 def test_full_server_keeps_the_backup_valid_and_the_site_labeling(site, tmp_path):
     with S3Server(tmp_path / "s3", volume_count=8, volume_megabytes=1) as server:
         url = server.create_url()

@@ -42,11 +42,15 @@ def test_site_dashboard_shows_uploads_open_frames_and_a_failed_worker(page, clus
     expert = cluster.create_site_client("site_1", 2)
     claim = expert.claim_assignment()
     worker_name = cluster.find_nodes(Role.WORKER, "site_1")[0]
+    run_command(
+        "backup", cluster.directory / "backup", "--directory", cluster.directory, "--site", "site_1"
+    )
     cluster.kill([worker_name])
 
     open_site_dashboard(page, cluster, "site_1")
     expect(page.locator(".figure", has_text="Frames in the pool")).to_contain_text("5,001")
     expect(get_value(page, "Uploaded files")).to_have_text("2")
+    expect(get_value(page, "Age of the backup")).to_have_text(re.compile(r"^\d+ s$"))
     expect(get_value(page, "Rejected rows")).to_have_text("1")
     expect(get_value(page, "Last upload")).to_contain_text(":")
     expect(get_value(page, f"expert_2 {claim['frame_id']}")).to_contain_text(":")

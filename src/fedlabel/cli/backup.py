@@ -1,6 +1,5 @@
 """`fedlabel backup` and `fedlabel restore`."""
 
-import asyncio
 import dataclasses
 from collections.abc import Iterator, Sequence
 from datetime import UTC, datetime
@@ -8,6 +7,7 @@ from pathlib import Path
 
 import click
 import msgspec
+import uvloop
 
 from fedlabel.cli.extractor_options import ImageOptions, image_options
 from fedlabel.cli.input_files import (
@@ -88,8 +88,8 @@ def backup(
             text = _describe_snapshot(snapshot, location)[1]
             print_progress(f"{_format_time(snapshot.created_at)} {text}")
 
-        return asyncio.run(run_continuous_backup(config, location, report_snapshot))
-    snapshot = asyncio.run(create_backup(config, location, skips_lost_shards=skip_lost_shards))
+        return uvloop.run(run_continuous_backup(config, location, report_snapshot))
+    snapshot = uvloop.run(create_backup(config, location, skips_lost_shards=skip_lost_shards))
     document, text = _describe_snapshot(snapshot, location)
     return print_result(document | {"key_file": str(key_file)}, text)
 
@@ -144,7 +144,7 @@ def restore(
         raise click.UsageError("give either the backup's LOCATION or --without-backup")
     config = find_site_servers(directory, site)[0]
     print_progress(f"Restoring {config.site}")
-    result = asyncio.run(
+    result = uvloop.run(
         restore_site(
             config,
             location,
@@ -246,7 +246,7 @@ def resume(
         return batch
 
     batches = map(count_rows, image_batches)
-    row_count = asyncio.run(resume_uploads(config, [] if images else files, labels, batches))
+    row_count = uvloop.run(resume_uploads(config, [] if images else files, labels, batches))
     row_count -= image_row_count // 2  # `_read_images` yields each image twice.
     text = f"Retired the groups of {row_count:,} frames. {config.site} accepts uploads again."
     print_result({"retired_frame_count": row_count}, text)

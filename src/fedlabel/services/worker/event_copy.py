@@ -16,7 +16,7 @@ from typing import TypeVar
 from xxhash import xxh3_64_digest
 
 from fedlabel.errors import UnavailableError
-from fedlabel.storage.node.files import PRIVATE_MODE
+from fedlabel.storage.node.files import PRIVATE_MODE, sync_directory
 
 EVENTS_WRITE_PATH = "/v1/events/write"
 EVENTS_ERASE_PATH = "/v1/events/erase"
@@ -122,6 +122,7 @@ class EventDatabase:
         self._path.touch(PRIVATE_MODE)
         connection = sqlite3.connect(self._path)
         connection.executescript(_SCHEMA)
+        sync_directory(self._path.parent.parent)
         self._connection, self._inode = connection, self._path.stat().st_ino
         return connection
 

@@ -14,6 +14,7 @@ import urllib3
 from fedlabel.errors import UnavailableError
 from fedlabel.services.worker.messages import SEGMENTS_PATH
 from fedlabel.storage.node.connections import ShrinkingConnector
+from fedlabel.storage.pool.container import allocate_aligned
 
 TRANSFER_TIMEOUT_SECONDS = 300.0
 KEEPALIVE_SECONDS = 3600.0
@@ -57,6 +58,21 @@ async def send_request(
     try:
         async with session.request(method, url, data=body and io.BytesIO(body)) as response:
             return _check_response(url, response.status, await response.read())
+    except (aiohttp.ClientError, OSError) as error:
+        raise UnavailableError(f"{url} is unreachable: {error}") from error
+
+
+async def download_body(session: aiohttp.ClientSession, url: str) -> memoryview:
+    """Like `send_request`, but into one buffer, because fresh memory costs as much as TLS."""
+    try:
+        async with session.get(url) as response:
+            if response.status != 200 or response.content_length is None:
+                return memoryview(_check_response(url, response.status, await response.read()))
+            buffer, offset = allocate_aligned(response.content_length).data, 0
+            async for chunk, _ in response.content.iter_chunks():
+                buffer[offset : offset + len(chunk)] = chunk
+                offset += len(chunk)
+            return buffer
     except (aiohttp.ClientError, OSError) as error:
         raise UnavailableError(f"{url} is unreachable: {error}") from error
 

@@ -1,8 +1,9 @@
 """A site server's connections to its workers, and what it has observed about their health."""
 
 import asyncio
+import contextlib
 from collections import defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import AsyncIterator, Callable, Iterable
 from typing import TypeVar
 
 import aiohttp
@@ -60,12 +61,14 @@ class WorkerLinks:
         body = await self._send(worker, "GET", SEGMENTS_PATH)
         return codec.decode(body, list[str])
 
-    async def get_segment(self, workers: Iterable[str], name: str) -> bytes:
+    async def get_segment(self, workers: Iterable[str], name: str) -> memoryview:
         """Download a file from the first of `workers` that has it."""
         errors = []
         for worker in sorted(workers, key=self.suspected.__contains__):
             try:
-                return await self._send(worker, "GET", transport.get_segment_url_path(name))
+                async with self._track_request(worker, transport.TRANSFER_TIMEOUT_SECONDS) as url:
+                    path = transport.get_segment_url_path(name)
+                    return await transport.download_body(self._session, url + path)
             except UnavailableError as error:
                 errors.append(str(error))
         raise UnavailableError("; ".join(errors))
@@ -88,16 +91,21 @@ class WorkerLinks:
         body: bytes | memoryview | None = None,
         timeout_seconds: float = transport.TRANSFER_TIMEOUT_SECONDS,
     ) -> bytes:
+        async with self._track_request(worker, timeout_seconds) as url:
+            if method == "PUT" and body and len(body) > transport.CHUNK_BYTES:
+                return await self._bulk_sender.put_body(url, path, body)
+            return await transport.send_request(self._session, method, url + path, body)
+
+    @contextlib.asynccontextmanager
+    async def _track_request(self, worker: str, timeout_seconds: float) -> AsyncIterator[str]:
+        """Yield the worker's URL."""
         if worker not in self.urls and worker not in self.list_worker_names():
             raise UnavailableError(f"worker {worker} is not in the node config")
         timeout = asyncio.timeout(timeout_seconds)
         try:
             async with timeout:
                 self._timeouts[worker].add(timeout)
-                url = self.urls[worker]
-                if method == "PUT" and body and len(body) > transport.CHUNK_BYTES:
-                    return await self._bulk_sender.put_body(url, path, body)
-                return await transport.send_request(self._session, method, url + path, body)
+                yield self.urls[worker]
         except (TimeoutError, UnavailableError) as error:
             self.suspected.add(worker)
             raise UnavailableError(f"worker {worker}: {str(error) or 'timed out'}") from error

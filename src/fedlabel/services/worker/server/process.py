@@ -168,7 +168,8 @@ class _WorkerApi:
 
     async def _get_segment(self, request: web.Request) -> web.Response:
         segment = await asyncio.to_thread(self._storage.verify, request.match_info["name"])
-        return web.Response(body=transport.iterate_chunks(segment.buffer))
+        headers = {"Content-Length": str(segment.byte_count)}
+        return web.Response(body=transport.iterate_chunks(segment.buffer), headers=headers)
 
     async def _put_segment(self, request: web.Request) -> web.Response:
         chunks = []

@@ -18,7 +18,7 @@ from fedlabel.services.worker.messages import SCORER_PATH, Assignment, Heartbeat
 from fedlabel.services.worker.server.background_encoding import BackgroundEncoder
 from fedlabel.services.worker.server.logged_storage import LoggedStorage
 from fedlabel.services.worker.storage import is_fenced, parse_file_name
-from fedlabel.services.worker.transport import get_segment_url_path, send_request
+from fedlabel.services.worker.transport import download_body, get_segment_url_path, send_request
 from fedlabel.storage.pool.cache import CACHE_DIRECTORY_NAME, EncodedCache
 
 RECONCILE_INTERVAL_SECONDS = 1.0
@@ -155,7 +155,7 @@ class Replica:
 
     async def _copy_file(self, name: str, peer_url: str) -> bool:
         try:
-            data = await send_request(self._session, "GET", peer_url + get_segment_url_path(name))
+            data = await download_body(self._session, peer_url + get_segment_url_path(name))
             # Cache entries may have been computed from a corrupt copy.
             await asyncio.to_thread(self.encoder.discard_file, name)
             await asyncio.to_thread(self.storage.write, name, [data])
