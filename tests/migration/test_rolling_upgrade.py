@@ -25,6 +25,7 @@ from fedlabel.tools.faults.evidence import Evidence, SiteEvidence
 from fedlabel.tools.faults.frames import CLASSES, FEATURE_COUNT
 from fedlabel.tools.faults.history import find_regressions
 from tests.migration.conftest import OLD_RELEASE
+from tests.support.api import finish_queue
 from tests.support.cluster import wait_until
 from tests.support.commands import FEDLABEL, run_command, start_command
 from tests.support.sites import OperatedSite
@@ -241,8 +242,20 @@ def test_organizations_upgrade_one_at_a_time_while_experts_label(create_old, old
                 OperatedSite(old.cluster, name, tmp_path).run_command("audit")["violations"] == []
             )
         if create_old is OldCluster:
+            saved_labels = site.client.list_labels()
             site.erase_nodes(Role.SITE_STORE)
             site.run_command("restore", tmp_path / "backup", "--workers-intact")
             old.cluster.start()
-            assert old.cluster.create_coordinator_client().run_round()["state"] == "committed"
+            coordinator = old.cluster.create_coordinator_client()
+            wait_until(lambda: not site.client.get_status()["protocol"]["is_restored"])
+            assert site.client.list_labels() == saved_labels
+
+            def publish_version():
+                for name in SITES:
+                    finish_queue(old.cluster, name)
+                result = coordinator.run_round()
+                assert result["state"] == "committed"
+                return result["model_version"]
+
+            wait_until(publish_version)
             assert all(label["first_model_version"] for label in site.client.list_labels())
