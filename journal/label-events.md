@@ -75,8 +75,7 @@ resolved make up most of the tail. The next step is to resolve and encode in a c
 instead of 650. A server loads the index in 0.8 to 1.0 s, although the benchmark writes larger batches than experts do. Counting takes 3 ms
 instead of 90. Listing all labels takes 12 to 19 s, about twice as long for each label, because it reads single pages and not ranges.
 
-## Left for copies on workers and continuous backups
+## Left
 
-Closed epochs and pages are immutable values with names that two stores never share for different content, except after an erasure.
-`merge_events` takes any store that holds a subset of them. Open batches must be copied too, because an epoch closes only at 32 batches.
 The rows are not archived: they take about 70 bytes of etcd's quota for each event, and a server reads them all when it starts.
+[Copies on workers](event-copies.md) came later.

@@ -107,3 +107,6 @@ def test_restore_revives_no_token(stopped_cluster, tmp_path, is_local_cluster):
     if not is_local_cluster:
         new_token = json.loads((directory / "client.json").read_text())["operator_token"]
         assert list_statuses(description.operator_token, new_token) == [401, 200]
+        site.erase_nodes()
+        run_json_command("restore", backup, "--keep-tokens", *options)
+        assert list_statuses(description.expert_tokens[1], later_token) == [200, 401]
