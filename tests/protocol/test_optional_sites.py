@@ -258,6 +258,19 @@ async def test_site_that_is_restored_while_absent_keeps_its_pool_and_its_labels(
     assert await label_queue(site)
 
 
+async def test_backup_from_an_absence_reports_the_version_of_the_return():
+    alliance = create_optional_alliance()
+    await alliance.run_next_round()
+    site, labeled = alliance.sites["e"], (await alliance.finish_queues())["e"]
+    alliance.cut_off("e")
+    assert (await end_blocked_round(alliance)).model_version == 2
+    backup, alliance.intercept = await create_backup(site), None
+    assert (await run_batch(alliance, REQUIRED)).model_version == 3
+    await restore_backup(site, backup)
+    await alliance.run_next_round()
+    assert await get_label_versions(site, labeled) == {3}
+
+
 @pytest.mark.parametrize("interruption_count", [0, 1])
 async def test_returning_site_applies_the_commit_that_it_missed(interruption_count):
     alliance = create_optional_alliance()

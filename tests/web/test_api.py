@@ -192,6 +192,8 @@ def test_per_site_counts_are_in_site_metrics_only(cluster):
     per_site_samples = [sample for sample in samples if "site_" in str(sample.labels.values())]
     assert {sample.name for sample in per_site_samples} == {
         "fedlabel_site_connected",
+        "fedlabel_site_absent",
+        "fedlabel_site_late",
         "fedlabel_round_waiting",
         "fedlabel_version_info",
     }

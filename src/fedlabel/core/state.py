@@ -27,6 +27,7 @@ from fedlabel.core.mechanisms.draw import DrawQuery, SiteSlots
 from fedlabel.core.mechanisms.sums import CohortQuery, HistogramQuery, LabelQuery, TailQuery
 from fedlabel.errors import ConflictError
 
+_RETAINED_GAP_COUNT = 16
 _ReplacedArrays = dict[str, np.ndarray | None]
 """Earlier values of learner arrays. `None` means absent."""
 
@@ -88,8 +89,8 @@ class PublicState(msgspec.Struct, frozen=True, dict=True):
     departure_tails: dict[str, LogTail] = {}
     """For each site that is still away, the end of the log before that entry."""
     tail: LogTail = LogTail()
-    last_site_versions: dict[str, int] = {}
-    """For each contributor that the latest model version omits, the last one that includes it."""
+    version_gaps: dict[str, tuple[tuple[int, int], ...]] = {}
+    """For each contributor, the last half-open ranges of model versions that omit it."""
     round_index: int = -1
     is_scheduled: bool = False
     """Both are of the open round, or else of the last one."""
@@ -142,10 +143,12 @@ class PublicState(msgspec.Struct, frozen=True, dict=True):
             raise ConflictError("no round has been opened yet")
         return self.federation
 
-    def get_last_version(self, site_name: str) -> int:
-        """Return the last model version whose label sums include the site, or 0."""
-        is_listed = site_name in self.published_lineage.sites
-        return self.last_site_versions.get(site_name, self.lineage.version * is_listed)
+    def find_site_version(self, site_name: str, min_version: int) -> int:
+        """Return the first version from `min_version` on that includes the site, or may yet."""
+        if site_name not in self.published_lineage.sites:
+            return max(min_version, self.lineage.version + 1)
+        gaps = self.version_gaps.get(site_name, ())
+        return next((end for start, end in gaps if start <= min_version < end), min_version)
 
     def get_round(self) -> Round:
         if self.round is None:
@@ -358,15 +361,24 @@ def charge_query(state: PublicState, query: Query) -> PublicState:
     return state
 
 
+def _add_gaps(state: PublicState, lineage: Lineage) -> dict[str, tuple[tuple[int, int], ...]]:
+    """Return `version_gaps` once `lineage` is published."""
+    result, version = dict(state.version_gaps), lineage.version
+    for name in set(lineage.sites) - set(lineage.members):
+        gaps, start = result.get(name, ()), version if name in state.published_lineage.sites else 1
+        if gaps and gaps[-1][1] == version:
+            gaps, start = gaps[:-1], gaps[-1][0]
+        result[name] = (*gaps, (start, version + 1))[-_RETAINED_GAP_COUNT:]
+    return result
+
+
 def _commit_round(state: PublicState) -> PublicState:
     current, batch = state.get_round(), state.batch
     lineage = state.lineage.add_round(state.round_index, state.get_federation().site_names)
     if current.has_label_step:
         batch = Batch(state.round_index, current.time, current.empty_until, current.is_timed, False)
         lineage = replace(lineage, version=lineage.version + 1, published_at=state.time)
-        omitted_names = (name for name in lineage.sites if name not in lineage.members)
-        versions = {name: state.get_last_version(name) for name in omitted_names}
-        state = replace(state, published_lineage=lineage, last_site_versions=versions)
+        state = replace(state, published_lineage=lineage, version_gaps=_add_gaps(state, lineage))
         state = replace(state, published_arrays={})
         state = replace(state, departed_sites=state.leaving_sites)
         lineage = replace(lineage, rosters=())

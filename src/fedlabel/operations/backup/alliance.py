@@ -105,7 +105,7 @@ def _check_roster(
             f"the checkpoint of {latest.site} belongs to another federation; if all keys were "
             "rotated, install the current federation file there and export it again"
         )
-    required = set(state.federation.required_site_names) - set(state.departed_sites)
+    required = set(state.federation.site_names) - set(state.departed_sites)
     required.update(federation.required_site_names)
     if missing := required - {*federation.dropped_sites, *(item.site for item in checkpoints)}:
         raise InvalidInputError(
@@ -157,6 +157,6 @@ def _create_round_writes(state: PublicState, lineages: Sequence[Lineage]) -> dic
             model_version=lineage.version if lineage else None,
         )
         if index == last_index and state.round:
-            summary = RoundSummary(index, "running", state.is_scheduled)
+            summary = RoundSummary(index, "running", state.is_scheduled, is_rebuilt=True)
         writes |= CurrentRound(summary, (tick,)).create_writes(summary)
     return writes

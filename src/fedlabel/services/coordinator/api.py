@@ -213,4 +213,6 @@ class CoordinatorApi:
             site_names = (n for n in federation.select_active().site_names if n not in absent_sites)
             absent = tuple(name for name in site_names if not self.link.is_site_connected(name))
             summary = msgspec.structs.replace(summary, waiting_for=absent)
+        if summary.round_index < self.driver.log.state.round_index:  # Its sites have caught up.
+            summary = msgspec.structs.replace(summary, is_delivered=True)
         return describe_round(summary)

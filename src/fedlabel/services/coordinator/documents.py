@@ -123,7 +123,9 @@ def list_warnings(
             'has followed "A round is waiting" in the runbook.'
         )
     present = (site for site in sites if not site.absence_reason and site.name not in reasons)
-    if names := [site.name for site in present if not site.is_connected]:
+    if names := [
+        site.name for site in present if not site.is_connected and site.max_wait_hours is None
+    ]:
         yield (
             f"Not connected: {format_site_names(names)}. The next round will wait, and labeling "
             "continues. Ask the operator there to check the site servers and their outbound "

@@ -19,6 +19,7 @@ from fedlabel.core import codec
 from fedlabel.core.entries import Abort, Opening, Step
 from fedlabel.core.federation import Federation
 from fedlabel.core.masks import open_sum
+from fedlabel.core.mechanisms.draw import FinalQuery
 from fedlabel.core.messages import (
     Proposal,
     Reply,
@@ -412,10 +413,14 @@ class RoundDriver:
         return await self._abort_guard.list_unconfirmed_sites(state, dropped_sites)
 
     async def _collect_replies(
-        self, state: PublicState, exchange: Exchange, timeout_seconds: float
+        self, summary: RoundSummary, state: PublicState, exchange: Exchange, timeout_seconds: float
     ) -> dict[str, Reply] | None:
         """Run `exchange` once the head of `state` may be sent."""
-        can_omit = partial(self.omissions.can_omit, state)
+        may_be_committed = summary.is_rebuilt and isinstance(state.pending_query, FinalQuery)
+
+        def can_omit(name: str) -> bool:
+            return not may_be_committed and self.omissions.can_omit(state, name)
+
         unconfirmed = await self._list_unconfirmed_sites(state)
         while unconfirmed:
             self._waiting_for = unconfirmed
@@ -433,7 +438,8 @@ class RoundDriver:
         self._waiting_for, federation = exchange.waiting_for, self._get_federation()
         timeout_seconds = compute_reply_timeout(federation.timing, state, exchange.request)
         self._reply_deadline = asyncio.get_running_loop().time() + timeout_seconds
-        task = asyncio.create_task(self._collect_replies(state, exchange, timeout_seconds))
+        summary = stored.current.summary
+        task = asyncio.create_task(self._collect_replies(summary, state, exchange, timeout_seconds))
         monitor = asyncio.create_task(self._monitor_round(stored, state, federation))
         try:
             await asyncio.wait([task, monitor], return_when=asyncio.FIRST_COMPLETED)

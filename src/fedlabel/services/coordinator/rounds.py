@@ -45,6 +45,8 @@ class RoundSummary(msgspec.Struct, frozen=True):
     """Not stored: the coordinator that answers fills it in."""
     absent_sites: tuple[str, ...] = ()
     """The optional sites that the round omitted."""
+    is_rebuilt: bool = False
+    """The lost log may have committed the round, so it waits for optional sites too."""
 
 
 def summarize_round(

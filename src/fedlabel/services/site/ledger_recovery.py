@@ -82,9 +82,8 @@ async def recover_ledger(
     sequence = restore.sequence
     has_all_accounts = is_attested and newest.has_label_cutoff and tail_charge is not None
     has_all_steps = is_attested and newest.label_bounds == get_label_bounds(current)
-    version_range = min_version, current.get_last_version(site_name)
     saved = await publish_saved_labels(
-        store, backup, current, version_range, newest.ledger if has_all_steps else None
+        store, site_name, backup, current, min_version, newest.ledger if has_all_steps else None
     )
     ledger = await _recover_labels(
         store, backup, saved, newest, current, is_attested, has_all_corrections, has_all_accounts

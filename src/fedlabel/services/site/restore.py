@@ -91,15 +91,15 @@ def _mask_untrained(
 
 async def publish_saved_labels(
     store: Store,
+    site_name: str,
     backup: SiteState,
     current: PublicState,
-    version_range: tuple[int, int],
+    min_version: int,
     ledger: Ledger | None,
 ) -> LabelAccounts:
     """Record the lost versions that include the backup's labels, and return their accounts.
 
-    No version outside the inclusive `version_range` includes the site. `ledger` lacks no label
-    step, so it shows which labels no version includes.
+    `ledger` lacks no label step, so it shows which labels no version includes.
     """
     assert backup.restore is not None
     public, next_version = backup.public, current.lineage.version + 1
@@ -119,8 +119,9 @@ async def publish_saved_labels(
         2: min(next_version, public.lineage.version + 1 + is_version_missed),
     }
     versions = np.array([offset_versions[offset] for offset in offsets], np.int64)
-    versions = np.maximum(versions, min(next_version, version_range[0]))
-    versions[versions > version_range[1]] = next_version
+    versions = np.maximum(versions, min(next_version, min_version))
+    for version in np.unique(versions).tolist():
+        versions[versions == version] = current.find_site_version(site_name, version)
     units = np.array([item.unit for item in saved], np.uint64)
     event_ids = np.array([item.event_id for item in saved], np.int64)
     if ledger:

@@ -74,6 +74,8 @@ class RoundPrefetcher:
         federation = state.public.federation
         if not federation or federation.timing.manual_rounds or state.restore:
             return
+        if self._participant.name not in federation.site_names:  # It has yet to rejoin.
+            return
         if state.public.round:
             await self._load_round_labels(state)
             return

@@ -70,7 +70,7 @@ async def prepare_installation(
         if await models.get_latest_version() != public.lineage.version:
             await models.save_version(public.published_lineage, export_classifier(public))
         # An aborted round gives a label its account, but the next version may omit the site.
-        if public.get_last_version(site_name) > version:
+        if public.find_site_version(site_name, version + 1) == version + 1:
             await publish_labels(store, ledger.labels, version + 1)
     if has_lost_steps(site_name, state, request) or not is_attested:
         current = public
