@@ -67,3 +67,49 @@ features and an older encoder still read all features, now on all cores: at leas
 A squared distance between encoded frames is also linear in these columns, so `defects similar` is the same search with a
 made-up classifier. Ordering its results by compressed features lost 1 of 12 look-alikes, because the compression
 shortens exactly the deviation that they share. Standardized features found all 12.
+
+## A metric for similar packs
+
+That search ranked by the distance between *whitened* frames. On real embeddings, it lost more of the nearest frames the larger the pool was.
+`distances.py` restores the variance of 31 principal directions, and gives the others their mean. A larger shortlist was rejected, because each candidate costs a read of all its raw frames.
+
+In a NumPy model with 300,000 frames, a shortlist of 100 held this share of the exact top 10:
+
+| Covariance of | No direction restored | 7 | 15 | 31 |
+|---|--:|--:|--:|--:|
+| Rendered thermal images | 0.19 | 0.83 | 1.00 | 1.00 |
+| Solar cells | 0.18 | 0.72 | 0.93 | 0.99 |
+
+`benchmarks.lifecycle.similar_recall` compares the product with a plain Euclidean search, for 20 queries. Only 2,980 frames are embeddings of images, and the rest are Gaussian draws.
+
+| Pool | Shared of the top 10, before and after | Of the top 100 | Look-alikes in the top 12: before, after, plain search |
+|---|--:|--:|--:|
+| 2,980 | 1.000, 1.000 | 0.997, 1.000 | 9, 9, 9 |
+| 100,000 | 0.995, 1.000 | 0.879, 0.991 | 7, 7, 7 |
+| 500,000 | 0.955, 0.995 | 0.766, 0.960 | 7, 6, 7 |
+
+Each run fits its own noisy encoder. The final order uses standardized features, and the plain search raw ones. Agreement at 40M frames was not measured.
+
+## Where the time goes at 40M frames
+
+One worker with 4 shards, 8-bit features, 11 components, on 8 idle cores, with the encoding in the page cache. The ranges are of nine requests.
+
+| | `defects list` | `similar` to a group | `similar` to a frame |
+|---|--:|--:|--:|
+| Time | 1.23 to 1.95 s | 2.10 to 2.49 s | 2.33 to 2.75 s |
+| CPU time of the site | 3.9 to 5.2 s | 7.6 to 8.6 s | 8.5 to 9.6 s |
+| Limit from memory: 5.4 GB, if each of 8 cores reached the 22 GB/s of one alone | 0.03 s | 0.03 s | 0.03 s |
+| Limit from float32 products, at 32 a cycle and 2.6 GHz on each core | 0.09 s | 0.25 s | 0.25 s |
+| The same with int8 products, at 128 a cycle | 0.02 s | 0.06 s | 0.06 s |
+
+The command adds 0.7 s. The top 100 agreed with ONNX Runtime on every frame. A frame id is found by hashing all ids, which is the last column's difference.
+The time is 9 to 17 times the float32 limit. A shard is one task, so only 4 cores work, and CPU time over 4 explains 70 to 90% of it. The kernel also converts the codes to floats,
+because int8 weights would widen the bounds. Tasks for each segment could halve the time. Work stopped at the target of 5 s.
+
+| p50 and p99 on the searching server, three runs | Idle | During consecutive searches |
+|---|--:|--:|
+| A repeated claim | 29 to 49 ms, 38 to 61 ms | 41 to 47 ms, 68 to 83 ms |
+| A verdict | 4 to 6 ms, 29 to 95 ms with its first call | 5 to 6 ms, 10 to 11 ms |
+
+A search starts only if no scheduled round is within 30 s of its tick, and its threads have a low priority. The reply times of rounds during searches were not measured.
+The site model, narrow features and an older encoder still read all features, which are 61 GB as float32, and can run into a round.

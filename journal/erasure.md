@@ -47,3 +47,17 @@ An unknown id is an error. Reporting success for a typing mistake would leave th
 | A later upload stored the group again. | A marker in the segments needs the workers, which may be down. A list in the manifest grows with every erasure and is rewritten by every upload. | The manifest holds only the number of erasures. It fences uploads in progress, and invalidates each server's cached list. |
 | A restore brought the group back. | Rewrite all backups, whose locations the site does not know. | Servers and workers keep the hashes beside their keys, and the restore erases them again before it writes the store. |
 | With a worker down, nothing was recorded. | | The other replicas can tell whether the id exists. With two workers down they cannot, and the erasure starts without that check. |
+
+## A million frames
+
+A profile showed 19 of the first server's seconds in `np.isin`, on its event loop. NumPy deduplicates the second argument by hashing, and that was the sorted index of
+two million fingerprints, three times in each pass. A binary search replaces it. I had expected the rewrite of the segment to dominate, which takes about 2 s.
+
+| One run each, on a busy host | Request | Frames gone from the workers | Done | Slowest status request |
+|---|--:|--:|--:|--:|
+| Before, 3 cores | 7.8 s | 35.7 s | 50.3 s | 7.0 s |
+| After, 3 cores, under a profiler | 6.7 s | 10.9 s | 49.3 s | 0.57 s |
+| After, 8 cores | 4.7 s | 8.3 s | 21.6 s | 0.62 s |
+| After, 8 cores, a group of 100 frames | 0.1 s | 3.2 s | 24.1 s | 0.28 s |
+
+The rest is the store's purge, which does not depend on the group, and ends with etcd's fixed 30 s timer.

@@ -35,3 +35,18 @@ for its random baseline with 1,436, so the image path is not the cause.
 
 The manual exports the default from its publisher's weights. Ready-made ONNX copies of it could not be
 downloaded for testing.
+
+## An 8-bit extractor
+
+ONNX Runtime's dynamic quantization of the matrix products, with a scale for each channel, on the solar cells. The differences are paired, with standard errors.
+
+| | Float | 8-bit weights | 7-bit weights (`reduce_range`) |
+|---|--:|--:|--:|
+| Images a core second, in two runs on a busy host | 5.6, 6.0 | 11.7, 13.3 | 10.4, 12.8 |
+| Median relative error of the features | | 8% | 9% |
+| Logistic regression on 532 labels, 20 splits | 0.862 | +0.001 ± 0.001 | −0.003 ± 0.001 |
+| The same on 1,968 labels | 0.888 | −0.002 ± 0.001 | −0.002 ± 0.001 |
+| `simulate` with 3 sites and 24 rounds, 16 seeds | 0.53 | | +0.012 ± 0.017 |
+
+The manual offers the last column. By ONNX Runtime's documentation, full 8-bit weights can saturate on x86 CPUs without VNNI, so one hash would give other features at some sites.
+No second CPU type was measured. It is not the default, because the loss is small but real, and the float file needs only 3 cores for a site. It is a library call, so there is no command.

@@ -72,6 +72,22 @@ All changes together, in three alternating runs of 3 s on a machine that ran not
 - Two upload processes for each server (`two_processes.patch`) were written, and never timed. Four writers
   would each pay the fixed part of a commit in turn.
 
+## New connections under overload
+
+libuv accepts one connection in each iteration of the loop. A busy server therefore left thousands in the kernel's queue, and the limit on handshakes never saw them.
+The site server now accepts all at once, starts one handshake in each iteration, and closes those that have waited for 0.3 s.
+
+A handshake costs 3.4 ms at the server and 3.8 ms at the client here, so one Python client cannot offer this load: `load:1500:cold` still had a p99 of 13 s with four
+handshakes in each iteration, and both sides were saturated. `flood:100` sends only each connection's first message.
+
+| 4,000 connections a second for 3 s | Connections answered or closed, slowest | Uploads on open connections, p99 |
+|---|--:|--:|
+| Before, 3 busy cores | The run did not end within 140 s | |
+| After, 3 busy cores | 0.72 s | 605 ms |
+| After, 4 idle cores, three runs | 0.47, 0.42, 0.55 s | 313, 325, 437 ms |
+
+About 6% get a handshake. The server cannot tell an expert's new connection from a camera's, so pages and `Client` must retry.
+
 ## Where the time goes
 
 One group, in ms, at 300 and 700 uploads a second:
