@@ -48,5 +48,5 @@ ONNX Runtime's dynamic quantization of the matrix products, with a scale for eac
 | The same on 1,968 labels | 0.888 | −0.002 ± 0.001 | −0.002 ± 0.001 |
 | `simulate` with 3 sites and 24 rounds, 16 seeds | 0.53 | | +0.012 ± 0.017 |
 
-The manual offers the last column. By ONNX Runtime's documentation, full 8-bit weights can saturate on x86 CPUs without VNNI, so one hash would give other features at some sites.
+The manual offers the last column. ONNX Runtime recommends it for CPUs without VNNI, where products with full 8-bit weights can saturate, so one hash would give other features at some sites.
 No second CPU type was measured. It is not the default, because the loss is small but real, and the float file needs only 3 cores for a site. It is a library call, so there is no command.
