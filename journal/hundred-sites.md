@@ -74,6 +74,21 @@ simulated experts polled less, and the machines were other ones. These rounds ha
 The fault checker read 189,946 events and 7,650 sent vectors in three minutes. It reported each of the 50 omissions as that of a required site, and nothing else. My history
 lacked the installed federation, from which it learns the waits. `report promises` now adds it, and five local sites, of which one left and rejoined, then gave no violation. This run's picks had no second scan.
 
+## Third run: the index does not fit
+
+The index had become the default, and its fit adds a sum to each of the first rounds. The first round took 95 s. Three rounds that trained and picked took 6.1, 15.5 and 18.0 s, and sent 158 to 167 MB.
+Two that only fitted took 2.3 and 2.5 s, and sent 137 MB. The run ended before the fit did, so rounds with a finished index are not measured. Servers doubled a hold five times.
+
+| Cause | Seconds |
+|---|--:|
+| The fit's hold. Nine sites in ten were ready after 0.45 s. | 8.3 |
+| Its verification, nearly all of it sending | 2.2 to 3.4 |
+| With prepare and the barrier, that leaves none of the 15 s. So the tails and the label step's staging follow the tick. | 1.6 each, and 1.2 |
+| Two rounds counted the pool after training, or sent a large entry with the draw or the commit to all sites. | 6.5; 1.5 to 1.8 |
+| Overruns at a few sites, which also took up to 2.3 s for their work in the first round | 2 to 7 |
+
+The fit is not urgent, so its step should follow the draw, or have a round of its own. A lead of 30 s would hide it too, but imports and corrections would wait longer. I changed neither (STALL-140).
+
 ## What went wrong
 
 - In the first run, every second barrier failed. My experts polled so often that a claim took 0.18 s, and they missed their turns while the clock skipped.
