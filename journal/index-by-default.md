@@ -42,3 +42,37 @@ three times the last fit's, or nine days. The old rule compared with all earlier
 
 A failed test left a region 41% of its priority, mostly for the hypothesis that a fifth of it is a defect. Retests then took 40% of the second batch, while two defects' leaves
 had had no test. Priorities now weigh each hypothesis by its squared purity.
+
+## Where the time goes
+
+`fedlabel benchmark round --frames 24000000 --sites 3 --size-exponent 3 --rounds 26`, with all 26 nodes on 4 cores of a busy machine. The largest site had 20.7M frames of
+64 features in about 1.3M units, which is half of the full size: the disk allowed no more. Its teams are on call around the clock, so a step read 1M units. All nodes together used 10 GB.
+The second scan confirmed the picks of the last six rounds.
+
+| Round | Rounds | CPU seconds before the tick: site servers, workers | The index's step: work, hold | Draw: work, hold | From the tick to the picks |
+|---|--:|---|---|---|--:|
+| A step of the cells | 11 | 17 to 37, 5 to 31 | 0.05 to 0.16 s, 7.5 to 8.1 s | 0.1 s, 0.4 s | 1.3 to 1.45 s |
+| A step of the leaves | 11 | 31 to 44, 8 to 38 | 0.1 to 0.27 s, 7.8 to 8.2 s | 0.1 s, 0.4 s | 1.3 to 1.46 s |
+| The survey, with the regions of all frames | 1 | 20, 178 | 0.08 s, 2.7 s | 0.26 s, 0.7 s | 1.6 s |
+| A draw with tests | 3 | 10 to 18, 13 to 25 | 0.1 s, 2.2 s | 0.24 s, 0.7 s | 1.6 s |
+
+The CPU times include the round's ordinary scans and uploads, both servers of each site, and both replicas. All of the index's work was prefetched, and its holds ended before the tick.
+Tests lengthen the draw's hold by 0.3 s, which is the only delay.
+
+On one core, a step of the cells takes 3.1 µs for a unit, one of the leaves 3.8 µs, and a frame's region 2.6 µs. The products alone are 33,000 to 55,000 multiply-adds, or about 1 µs.
+So 59 of the hold's 80 ns for a feature are arithmetic. A step with a voided prefetch, which also fetches its sample, was not timed, and the timing audit was not repeated.
+
+## Quality
+
+AP in percent after 14 working days, with rationed simulated experts, one seed each. The unseen scenarios were not run.
+
+| Scenario | Without the index | With it | By class | Target |
+|---|---|--:|---|--:|
+| `clusters_22m` | 0 | 67 | 96, 21, 90, 99, 94, 0 | 80 |
+| `faint` | 2 | 43 | 96, 88, 0, 0, 74, 0 | 60 |
+| `attributes` | 15 | 29 | 94, 82, 0, 0, 0, 0 | 60 |
+| `heating`, with tests at 40% | 75 to 78 | 75 | 85, 95, 69, 67, 76, 57 | No loss |
+| `manifold` | 38 to 43 | 35 | 68, 34, 51, 53, 0, 3 | No loss |
+
+`manifold`'s sites differ, so its picks were reduced, and its first tests took 70% of the rest and found nothing. Tests therefore now start at 42% of a batch, and grow with each named region.
+The table precedes that change. No late defect of `faint` or `attributes` was detected: it has about 120 units in the middle band of the fit that first holds it.

@@ -214,15 +214,17 @@ class Discovery:
     ) -> tuple[LearnerState, PickLimits, float]:
         """Also return the limits and the allowed count that are left for the strategy's picks."""
         limits = context.pick_limits
-        share = self._parameters.region_test_share
-        strategy_count, test_count = concentration.compute_allowed_counts(state, context, share)
         if not self._has_table(state):
+            strategy_count, _ = concentration.compute_allowed_counts(state, context)
             changes = concentration.record_plan(state, context, strategy_count, 0)
             return changes, limits, strategy_count
+        tests, components = read_section(state, RegionTests), read_section(state, Components)
+        share = self._parameters.region_test_share * testing.compute_pick_share(tests, components)
+        strategy_count, test_count = concentration.compute_allowed_counts(state, context, share)
         tests, class_count = testing.plan_tests(
-            read_section(state, RegionTests),
+            tests,
             read_section(state, RegionTable),
-            read_section(state, Components),
+            components,
             context,
             share * test_count,
             _get_pool_count(state),

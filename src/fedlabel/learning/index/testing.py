@@ -18,6 +18,7 @@ from fedlabel.learning.sections import join_rows, select_rows
 _CLASS_LIMIT_SHARE = 0.6
 """Tests may expect this share of the limit of one class."""
 _PRIOR_NAMED_COUNT = 2.0
+_INITIAL_PICK_SHARE = 0.6
 
 
 class Tests(msgspec.Struct, frozen=True):
@@ -138,6 +139,12 @@ def _close_explained_regions(tests: RegionTests, components: Components) -> Regi
     return _close_regions(tests, tests.rows.surveys.regions[is_explained])
 
 
+def compute_pick_share(tests: RegionTests, components: Components) -> float:
+    """The picks go to the strategy in proportion to the components that it has found by itself."""
+    found_count = max(tests.named_count, int(components.is_confirmed.sum()))
+    return (tests.named_count + _INITIAL_PICK_SHARE) / (found_count + 1)
+
+
 def plan_tests(
     tests: RegionTests,
     table: RegionTable,
@@ -152,12 +159,9 @@ def plan_tests(
     posteriors = _compute_posteriors(tests, table)
     is_named = evidence.estimate_named_purities(posteriors).any(axis=1)
     posteriors *= (~is_named & (rows.drawn_counts == 0))[:, None, None]
-    # The picks go to the strategy in proportion to the components that it has found by itself.
-    found_count = max(tests.named_count, int(components.is_confirmed.sum()))
-    share = (tests.named_count + 1) / (found_count + 1)
     class_limit = _CLASS_LIMIT_SHARE * limits.compute_exclusive_limit(limits.max_count)
     directions = normalize_rows(rows.surveys.means.astype(np.float64))
-    counts = evidence.plan_picks(posteriors, directions, share * max_count, class_limit)
+    counts = evidence.plan_picks(posteriors, directions, max_count, class_limit)
     tests = replace(tests, rows=replace(rows, planned_counts=counts), pool_count=pool_count)
     return tests, float(np.max(counts @ (posteriors @ evidence.PURITIES)))
 
