@@ -11,6 +11,10 @@
 - **A fit's hold follows from public values:** 80 ns for each feature of the sample at a site with twice the largest declared share, and at any site for 2^26 features.
   Such a step runs only in a round that neither trains nor picks. If every round draws, the sample has the size whose hold ends before the tick.
 - A site finds the regions of a round's candidates once for the calibration, the picks and the fillers, instead of three times.
+- **With experts on call it stays off** (`on_call_test_share`), because `on-call-clusters` fails: ρ = 0.44, 0.89, 0 and 0 in four seeds, after one earlier seed had passed.
+  The first three without tests gave 0.44, 401 and 0, so the tests are not the cause, but they would expose more defects to it. Much of ρ is in the calibration, so the worlds
+  keep different units in the pool. The suspect is the day's allowance: it is reached only once, the controller reacts after four rounds, and a site that has reached it
+  draws nothing. That was not verified. The times below were measured with the index on.
 
 | Option for a voided prefetch | Verdict |
 |---|---|
@@ -75,4 +79,4 @@ AP in percent after 14 working days, with rationed simulated experts, one seed e
 | `manifold` | 38 to 43 | 35 | 68, 34, 51, 53, 0, 3 | No loss |
 
 `manifold`'s sites differ, so its picks were reduced, and its first tests took 70% of the rest and found nothing. Tests therefore now start at 42% of a batch, and grow with each named region.
-The table precedes that change. No late defect of `faint` or `attributes` was detected: it has about 120 units in the middle band of the fit that first holds it.
+The table precedes that change, after which `manifold` had 39, but still only 12 after seven working days, and `faint` with absences 58. No late defect of `faint` or `attributes` was detected: it has about 120 units in the middle band of the fit that first holds it.

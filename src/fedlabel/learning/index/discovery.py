@@ -107,7 +107,7 @@ class Discovery:
         """
         is_admitting = context.admission_round_index == context.round_index
         is_deferred = is_admitting and context.round_index - 1 not in context.cohort_rho_left
-        if context.query_index or is_deferred or not self._is_enabled:
+        if context.query_index or is_deferred or not self._get_test_share(context):
             return []
         if self._has_table(state) and (query := self._plan_survey(state, context)):
             rho = fitting.COUNT_SHARE * self._settings.statistics_rho
@@ -219,7 +219,7 @@ class Discovery:
             changes = concentration.record_plan(state, context, strategy_count, 0)
             return changes, limits, strategy_count
         tests, components = read_section(state, RegionTests), read_section(state, Components)
-        share = self._parameters.region_test_share * testing.compute_pick_share(tests, components)
+        share = self._get_test_share(context) * testing.compute_pick_share(tests, components)
         strategy_count, test_count = concentration.compute_allowed_counts(state, context, share)
         tests, class_count = testing.plan_tests(
             tests,
@@ -277,6 +277,12 @@ class Discovery:
         embedded = embed_features(read_section(state, Embedding), features)
         is_explained = surveys.mark_explained_rows(read_section(state, Components), embedded)
         return TestChances(rows, np.minimum(pick_counts / unit_counts, 1) * ~is_explained)
+
+    def _get_test_share(self, context: RoundContext) -> float:
+        parameters, capacities = self._parameters, context.site_capacities
+        is_on_call = capacities and capacities.draw_count > 1
+        share = parameters.on_call_test_share if is_on_call else parameters.region_test_share
+        return share * self._is_enabled
 
     def _has_table(self, state: LearnerState) -> bool:
         return self._is_enabled and has_section(state, RegionTable)
