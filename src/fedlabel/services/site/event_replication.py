@@ -45,6 +45,8 @@ class _WorkerCopy:
         self._links, self._worker = links, worker
         self._copier = EventCopier(store, self, staged_pages)
         self.passes = CoalescedRead(self._run_pass)
+        self._unsent_records: Records = {}
+        self._flushes = CoalescedRead(self._flush_records)
         self.is_silent = False
         """A request has timed out since the last pass, so no client waits for this worker."""
         self.has_failed = False
@@ -73,8 +75,13 @@ class _WorkerCopy:
         keys = list(copied) if TURNS_KEY in writes else [log.CLASSES_KEY]
         if needs_pass or not copied or any(expected.get(key, 0) > copied[key] for key in keys):
             return self.passes.start_read()
-        records = extract_records(writes, self._copier.generation)
-        return asyncio.create_task(self.write_records(records))
+        self._unsent_records |= extract_records(writes, self._copier.generation)
+        return self._flushes.start_read()
+
+    async def _flush_records(self) -> None:
+        """Concurrent commits share one request and one sync."""
+        records, self._unsent_records = self._unsent_records, {}
+        await self.write_records(records)
 
     async def _run_pass(self) -> None:
         await self._copier.copy_records()
