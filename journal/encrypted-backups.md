@@ -41,6 +41,9 @@ Downloading 1,138 MB on three shared cores, two runs each:
 | Into one buffer on asyncio | 2.2 to 2.3 | 2.2 to 2.3 |
 | **Into one buffer on uvloop** | 1.8 | 1.7 to 1.8 |
 
+With that change, three more runs of the whole benchmark gave 229 to 363 MB/s for a backup, which is no measurable gain, 435 to 493 for a repair, and
+274 to 294 for a restore. From empty disks to serving took 8.7 to 9.5 s.
+
 What remains: TLS for one command runs on one event loop, and a worker syncs after each MiB, so that a store on the same disk keeps its latency.
 
 ## Not built

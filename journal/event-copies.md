@@ -64,3 +64,14 @@ Three alternating runs on an otherwise idle VM with 32 cores, before and after. 
 | Saves during it, the slowest of about 35, ms | 33 to 169 | 99 to 158 |
 
 The "after" column still has the wait inside the lock.
+
+`label_save --sites 3 --seconds 8 --phases idle` has 120 experts at one server. Each row is a series of its own, and "after" includes all other
+changes since "before". The goal was a p99 of 50 ms, which neither meets on that VM.
+
+| Step | Before: p50; p99, ms | After: p50; p99, ms | Saves, before and after |
+|---|---|---|---|
+| The wait inside the lock | 18 to 29; 123 to 175 | 26 to 36; 94 to 181 | 683 to 788; 297 to 513 |
+| The wait after the handler | 20 to 23; 116 to 127 | 42 to 71; 208 to 381 | 746 to 780; 280 to 600 |
+| Concurrent commits share a request | 25 to 31; 149 to 210 | 39 to 77; 207 to 274 | 622 to 740; 534 to 629 |
+
+The remaining cost was not profiled. The benchmark's refills bypass the server, so each causes a pass for three workers, which is the first suspect.
