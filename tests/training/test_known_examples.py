@@ -103,6 +103,29 @@ def test_examples_spend_most_of_their_budget_in_their_first_version_but_no_more(
     assert np.all((0.9 * budgets < spent_rho) & (spent_rho < budgets))
 
 
+def test_labels_of_another_mode_keep_their_budget_during_a_search():
+    run, labels = create_run(0, seed=0, class_count=2, label_error_rate=0)
+    run_batches(run, 6)
+    import_examples(run, labels)
+    (picks,) = run_batches(run, 1)
+    rows = picks[run.features[picks, 1] < -0.5][:5]
+    run.labels[rows] = 1
+    run_batches(run, 2)
+    spent_rho, budgets = run.get_label_rho(rows)
+    assert len(rows) == 5
+    assert get_purities(run)[0] > 0
+    assert np.median(spent_rho / budgets) < 0.25
+
+
+def test_examples_that_are_outliers_start_no_search():
+    run, labels = create_run(0, seed=0, class_count=2)
+    run.features[POOL_SIZE:] *= 2.5
+    run_batches(run, 2)
+    import_examples(run, labels)
+    run_batches(run, 1)
+    assert not get_purities(run).any()
+
+
 def test_search_for_a_class_without_units_ends_without_a_component():
     run, labels = create_run(0, seed=0, label_error_rate=0)
     run_batches(run, 2)

@@ -160,7 +160,9 @@ def compute_label_vectors(
     indicators = 1.0 * (classes[:, None] == np.unique(classes[components.is_confirmed]))
     is_atypical = (projections > _ATYPICAL_STDS) @ indicators == 0
     is_member = is_own & is_nearest & ~components.is_confirmed
-    directions, example_counts = compute_amplitudes(plan.search_step, batch, is_member)
+    directions, example_counts = compute_amplitudes(
+        plan.search_step, batch, is_member, projections, embedded[:, -1:]
+    )
     amplitudes = plan.compute_count_amplitude() * np.exp(-MAX_RATE * ages[:, None] / 2)
     counts = [
         targets,
@@ -175,8 +177,8 @@ def compute_label_vectors(
     is_surge = (
         is_member.any(axis=1) & (ages == 0) & ((directions + example_counts).sum(axis=1) == 0)
     )
-    # Other labels would be mistaken for examples.
-    positives *= ~plan.search_step.is_starting
+    # Other labels would be mistaken for those that a search measures, so they wait for its end.
+    positives *= ~(plan.search_step.is_starting | plan.search_step.searches.columns.is_searching)
     columns = [positives * is_usual + directions, negatives * is_usual, residuals * is_usual]
     rows = np.pad(normalize_rows(embedded), ((0, 0), (0, 1)), constant_values=MASS_GAIN)
     return [

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from fedlabel.learning.interface import LabelBatch, LearnerSettings, RoundContext
 from fedlabel.learning.model.components import Components
-from fedlabel.learning.model.embedding import normalize_rows
+from fedlabel.learning.model.embedding import NORM_OFFSET, SQUARED_RADIUS, normalize_rows
 from fedlabel.learning.search_state import ComponentSearches, Searches
 from fedlabel.learning.training.statistics import MASS_GAIN
 
@@ -22,8 +22,10 @@ PERIOD_EPOCHS = 0.2
 COUNT_SHARE = 0.2
 DIRECTION_SHARE = 0.94
 """Both are of what an example has left: first for its class's count, and then for its direction."""
-MAX_EXAMPLE_COUNT = 20
+MAX_LABEL_COUNT = 20
 """With more labels, a class may have several modes, and the usual rates suffice."""
+MAX_NORM = 1.55
+"""A typical frame has 1. Longer examples are not counted, as the usual picks prefer outliers."""
 MIN_COUNT_STDS = 2.0
 MIN_START_STDS = 2.8
 """A count above the former gets a direction sum. Both together must exceed this for a search."""
@@ -44,6 +46,8 @@ _CLASS_COSINE = 0.7
 """Between the frames of one defect and their mean."""
 _PICK_STDS = 4.5
 """The assumed projection of a search's picks."""
+_MIN_FOUND_STDS = 2.0
+"""A label with a lower projection is wrong or of another mode, and keeps its budget for later."""
 _SIGNAL_MARGIN = 1.0
 """In noise deviations. Neither noise nor a wrong label should turn the direction."""
 _ROW_NORM = math.hypot(1, MASS_GAIN)
@@ -99,13 +103,19 @@ def advance_period(
 
 
 def compute_amplitudes(
-    step: SearchStep, batch: LabelBatch, is_member: np.ndarray
+    step: SearchStep,
+    batch: LabelBatch,
+    is_member: np.ndarray,
+    projections: np.ndarray,
+    norm_column: np.ndarray,
 ) -> tuple[np.ndarray, np.ndarray]:
     """Return those of the directions and of the counts. `is_member` marks a label's candidate."""
     searches, is_drawn = step.searches, batch.is_drawn[:, None]
     is_example = ~is_drawn & (batch.versions[:, None] > searches.previous_version)
-    is_measured = is_example & step.is_starting | is_drawn & step.is_continuing
+    is_found = is_drawn & (projections > _MIN_FOUND_STDS)
+    is_measured = is_example & step.is_starting | is_found & step.is_continuing
     is_counted = is_example & (batch.versions[:, None] > searches.version) & step.is_counting
+    is_counted &= norm_column < NORM_OFFSET - SQUARED_RADIUS / (MAX_NORM**2 + SQUARED_RADIUS)
     amplitudes = is_member * np.sqrt(2 * batch.remaining_rho)[:, None]
     return (
         amplitudes * is_measured * math.sqrt(DIRECTION_SHARE),
@@ -167,7 +177,10 @@ def apply_directions(
     purities = np.maximum(purities, FIRST_PURITY * is_started)
 
     start_estimates = np.where(is_started, context.assigned_estimate, old.start_estimates)
-    is_expired = step.is_continuing & (context.assigned_estimate > start_estimates + MAX_PICK_COUNT)
+    is_expired = context.assigned_estimate > start_estimates + MAX_PICK_COUNT
+    is_expired = step.is_continuing & (
+        is_expired | (step.components.label_counts > MAX_LABEL_COUNT)
+    )
     is_found = (found_signals > 0) & (precisions + signals**2 > COMPLETE_SIGNAL**2)
     purities *= ~(is_found | is_expired)
     columns = ComponentSearches(0 * purities, purities, start_estimates, old.is_found | is_found)
@@ -187,7 +200,7 @@ def apply_counts(
     components, totals = step.components, totals * ~step.components.is_confirmed
     counts = totals / step.compute_signal(COUNT_SHARE)
     is_starting = totals > MIN_COUNT_STDS + KNOWN_CLASS_STDS * components.is_class_known
-    is_starting &= np.maximum(counts, components.label_counts) < MAX_EXAMPLE_COUNT
+    is_starting &= np.maximum(counts, components.label_counts) < MAX_LABEL_COUNT
     searches = replace(
         searches,
         columns=replace(searches.columns, example_counts=counts * is_starting),
