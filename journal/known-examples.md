@@ -31,7 +31,19 @@ The class's AP three working days after the import, with the in-process engine, 
 forked it for each trial with other examples and noise. `attributes` and `faint` had 5M single frames with every class at 2e-5, and each trial searched for another class.
 A run either succeeds or stays near 0, so the table has the mean and the trials that reached 0.5.
 
-RESULTS
+| Scenario | Examples | Without a search | With it |
+|---|--:|---|---|
+| `assemblies`, 1e-5 of 10M units at the import | 5 | 0.00, 0 of 1 | 0.02, 0 of 8 |
+| | 7 | – | 0.43, 4 of 8 |
+| | 10 | 0.01, 0 of 3 | 0.75, 8 of 8 |
+| | 20 | 0.52, 1 of 1 | – |
+| `attributes` | 10 | – | 0.52, 3 of 4 |
+| `attributes`, teams on call* | 10 | – | 0.53, 2 of 3 |
+| `faint` | 10 | – | 0.46, 3 of 4 |
+| `heating`, whose defects are outliers with five modes | 10 | 0.37, 4 of 6 | 0.36, 3 of 6 |
+| `gaps`* | 5, and 10 | – | 0.00 and 0.02, 0 of 4 each |
+
+The rows with * predate the limit on an example's norm, and all predate the rule against forgetting, both described below. Earlier versions reached 0.5 from five examples in 7 of 34 trials.
 
 - On real processes, with nine sites and 1M units of `attributes`, ten examples gave a class at 7e-5 an AP of 0.90. An equally rare class without examples had 0.00.
 - Without an import, three seeds of `heating` had 66.1 after 14 days against 67.0, and `manifold` 42.1 against 42.9, without the index. Such runs differ only after a count's
@@ -78,5 +90,7 @@ The same mechanism does not help a class's first *picked* label. It arrives alon
 - **Picked labels in the examples' column** started false searches for common classes, with four times the class limit in one batch.
 - **Examples that arrived during a search** were first taken for found labels, and lost.
 - **Found labels of another mode** spent their budget in a sum that then ignored them. They now wait, and 20 labels end the search.
+- **Outliers did worse with a search:** 0.21 against 0.37 on `heating`, whose examples have no common direction. Examples with a norm above 1.55 are therefore not counted.
+- **A candidate forgot its examples** after a search that found nothing, from an AP of 0.95 to 0.90 in four batches. They have no budget left to repeat their direction. It now keeps it, and subtracts no negatives.
 - Two existing tests depend on their seeds. Without this change, the stuck feature of 310 among 8 lowers a class's recall below 0.85 for 3 of 10 noise seeds, once to 0.02 (WRONG-40).
   And 22 batches fall 4.3% short of their expected size on average, where the test allows 5%.

@@ -18,6 +18,8 @@ class ComponentSearches(msgspec.Struct, frozen=True):
     """The most of a search's picks that may be of its class. It is 0 without a search."""
     start_estimates: np.ndarray
     """`RoundContext.assigned_estimate` at the start of the search."""
+    is_significant: np.ndarray
+    """Whether the search had many labels. They have no budget left, so it must not forget them."""
     is_found: np.ndarray
     """Whether the search has succeeded."""
 
@@ -45,7 +47,7 @@ class Searches(msgspec.Struct, frozen=True):
 
 def _create_columns(count: int) -> ComponentSearches:
     zeros = np.zeros(count)
-    return ComponentSearches(zeros, zeros, zeros, zeros > 0)
+    return ComponentSearches(zeros, zeros, zeros, zeros > 0, zeros > 0)
 
 
 def create_searches() -> Searches:

@@ -127,8 +127,8 @@ def decode_components(
         statistics.negatives, parameters.negative_signal_power / size
     )
     weights = means - negatives * np.select(
-        [components.is_confirmed, is_searching],
-        [parameters.negative_weight, _SEARCH_NEGATIVE_WEIGHT],
+        [components.is_confirmed, is_searching, columns.is_significant],
+        [parameters.negative_weight, _SEARCH_NEGATIVE_WEIGHT, 0],
         parameters.candidate_negative_weight,
     )
     ratios = np.maximum(smoother @ powers / noise - 1, 0)

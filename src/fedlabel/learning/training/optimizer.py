@@ -292,7 +292,10 @@ def _update_statistics(
     components, step_size, rates, *_, parameters = plan
     is_candidate = ~components.is_confirmed
     # Until a class has a confirmed component, its candidate holds all that is known about it.
-    prior_shares = 1 - (1 - _MIN_PRIOR_SHARE) * plan.significances
+    significances = np.maximum(
+        plan.significances, found.searches.columns.is_significant & is_candidate
+    )
+    prior_shares = 1 - (1 - _MIN_PRIOR_SHARE) * significances
     decay_shares = is_candidate * np.where(components.is_class_known, 1, prior_shares)
     retentions = np.exp(-parameters.candidate_decay * decay_shares * step_size)
     positives = update_means(

@@ -37,6 +37,7 @@ COMPLETE_SIGNAL = 18.0
 """In noise deviations. With it, a search has succeeded."""
 FIRST_PURITY = 1 / 3
 """The class may be common. Any one site has slots for about the picks that this purity allows."""
+_SIGNIFICANT_SIGNAL = 9.0
 _PURITY_RANGE = (0.1, 1.25)
 _PURITY_GROWTH_RANGE = (1.25, 3.0)
 _MIN_EXAMPLE_COUNT = 5
@@ -183,7 +184,9 @@ def apply_directions(
     )
     is_found = (found_signals > 0) & (precisions + signals**2 > COMPLETE_SIGNAL**2)
     purities *= ~(is_found | is_expired)
-    columns = ComponentSearches(0 * purities, purities, start_estimates, old.is_found | is_found)
+    is_significant = old.is_significant | (precisions + signals**2 > _SIGNIFICANT_SIGNAL**2)
+    is_found |= old.is_found
+    columns = ComponentSearches(0 * purities, purities, start_estimates, is_significant, is_found)
     searches = replace(searches, columns=columns, has_new_direction=bool(signals.any()))
     if limits.max_count:
         share = limits.compute_exclusive_limit(limits.max_count) / limits.max_count
