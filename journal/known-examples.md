@@ -92,5 +92,6 @@ The same mechanism does not help a class's first *picked* label. It arrives alon
 - **Found labels of another mode** spent their budget in a sum that then ignored them. They now wait, and 20 labels end the search.
 - **Outliers did worse with a search:** 0.21 against 0.37 on `heating`, whose examples have no common direction. Examples with a norm above 1.55 are therefore not counted.
 - **A candidate forgot its examples** after a search that found nothing, from an AP of 0.95 to 0.90 in four batches. They have no budget left to repeat their direction. It now keeps it, and subtracts no negatives.
+- **A false start blocked a common class** for six batches, at an AP of 0.02, until 20 labels ended a search. And the large first step of examples from before the first round was discarded.
 - Two existing tests depend on their seeds. Without this change, the stuck feature of 310 among 8 lowers a class's recall below 0.85 for 3 of 10 noise seeds, once to 0.02 (WRONG-40).
   And 22 batches fall 4.3% short of their expected size on average, where the test allows 5%.

@@ -50,6 +50,8 @@ _CANDIDATE_PRIOR_MASS = 13.0
 """Noise hides about this many labels, so a candidate takes every sum."""
 _MIN_PRIOR_SHARE = 0.1
 """Of that mass, for a significant direction. Otherwise sums without labels replace it by noise."""
+_FIRST_SIGNAL_RATIO = 0.5
+"""The long step of version 1 holds examples with about this share of their later signal."""
 _CANDIDATE_NEGATIVE_DECAY = 2.0
 """A candidate's direction turns quickly, which outdates its negatives."""
 _GRADIENT_RECENCY_WEIGHT = 0.6
@@ -282,6 +284,8 @@ def _add_search_sums(
     was_searching = plan.search_step.searches.columns.is_searching
     # A candidate's precision also grows with sums that held only noise.
     retained = np.maximum(old.precisions * np.where(was_searching, 1, plan.significances), 1e-3)
+    if plan.search_step.searches.version == 1:
+        retained = np.maximum(retained, _FIRST_SIGNAL_RATIO * found.signals * old.precisions**0.5)
     new = add_weighted_sum(old, found.totals, found.signals, retained)
     return select_columns(was_searching | (found.signals > 0), new, usual)
 
