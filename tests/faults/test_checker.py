@@ -359,6 +359,27 @@ def test_a_lost_answer_may_be_replaced_only_if_it_was_never_sent(correct_run, wa
     assert messages == [f"{SITE} was charged 2 times for entry 0"] * was_sent
 
 
+@pytest.mark.parametrize(
+    ("has_event_copies", "node", "fault_time", "is_reported"),
+    [
+        (False, "server-0", LATER, False),
+        (True, "server-0", LATER, True),
+        (True, "worker-0", LATER - 1, True),
+        (True, "worker-0", LATER, False),
+    ],
+)
+def test_a_restore_may_lose_only_labels_that_no_worker_holds(
+    correct_run, has_event_copies, node, fault_time, is_reported
+):
+    evidence, history = copy.deepcopy(correct_run)
+    history += [
+        LabelSave(LATER, LATER, SITE, "0" * 16, 1),
+        Fault(fault_time, fault_time, "kill", SITE, (f"{SITE}-{node}",)),
+        SiteRestore(LATER - 2, LATER + 2, SITE, has_event_copies),
+    ]
+    assert bool(list_messages(evidence, history, "is lost")) == is_reported
+
+
 LOSSES = ["no restore", "save before the backup", "lost correction", "lost label"]
 
 

@@ -160,6 +160,8 @@ class SiteRestore(Operation, frozen=True):
     """At `end_time`, the store of `site` was replaced by its backup from `start_time`."""
 
     site: str
+    has_event_copies: bool = False
+    """The workers' disks, with their copy of the label events, were intact."""
 
 
 class SentMessage(Event, frozen=True):

@@ -12,6 +12,7 @@ from fedlabel.tools.faults.evidence import Evidence
 from fedlabel.tools.faults.history import (
     Erasure,
     Event,
+    Fault,
     LabelSave,
     RoundRead,
     SiteRestore,
@@ -26,12 +27,12 @@ def check_durability(evidence: Evidence, history: Sequence[Event]) -> Iterator[s
     training = TrainingReplay(evidence.transitions, history)
     yield from training.check_sums(evidence)
     versions = _VersionCheck(evidence, history, training)
-    restores = select_events(history, SiteRestore)
+    restores, faults = select_events(history, SiteRestore), select_events(history, Fault)
     erased = list_erased_assignments(history)
     for erasure in select_events(history, Erasure):
         yield from versions.check_erasure(erasure)
     for (site, assignment_id), saves in _group_saves(history).items():
-        durable = [save for save in saves if _is_durable(save, restores)]
+        durable = [save for save in saves if _is_durable(save, restores, faults)]
         assignment = evidence.sites[site].assignments.get(assignment_id)
         name = f"the acknowledged label of assignment {assignment_id} at {site}"
         if not durable or (site, assignment_id) in erased:
@@ -66,9 +67,14 @@ def _list_possible_labels(saves: list[LabelSave], durable: list[LabelSave]) -> l
     return [save.label for save in saves if save.end_time >= last_start_time]
 
 
-def _is_durable(save: LabelSave, restores: Sequence[SiteRestore]) -> bool:
-    """Only a save between a backup and the loss of all copies of the store may be lost."""
-    is_lost = any(item.site == save.site and item.overlaps(save) for item in restores)
+def _is_durable(save: LabelSave, restores: Sequence[SiteRestore], faults: Sequence[Fault]) -> bool:
+    """A save after a backup may be lost only with the workers, or if a fault hit one meanwhile."""
+    losses = [item for item in restores if item.site == save.site and item.overlaps(save)]
+    nodes = (node for fault in faults if fault.overlaps(save) for node in fault.nodes)
+    is_lost = bool(losses) and (
+        not all(item.has_event_copies for item in losses)
+        or any(node.startswith(f"{save.site}-worker-") for node in nodes)
+    )
     return save.is_acknowledged and not is_lost
 
 

@@ -144,7 +144,8 @@ def restore_site(
                     _lose_disks(testbed, site, *lost_roles, is_rollback=False)
                 options = [] if are_workers_lost else ["--workers-intact"]
                 _restore_backup(operator, site, directory, *options)
-                testbed.history.append_event(SiteRestore(backup_time, time.time(), site))
+                restore = SiteRestore(backup_time, time.time(), site, not are_workers_lost)
+                testbed.history.append_event(restore)
             _resume_uploads(operator, site)
     return site
 
@@ -160,7 +161,7 @@ def roll_back_site_store(operator: Operator, is_absent: bool = False) -> str:
                 testbed.collector.read_pool(site)
                 _lose_disks(testbed, site, *STORE_ROLES, is_rollback=True)
                 testbed.collector.start_generation(site)
-                testbed.history.append_event(SiteRestore(snapshot_time, time.time(), site))
+                testbed.history.append_event(SiteRestore(snapshot_time, time.time(), site, True))
             time.sleep(_EXPOSURE_SECONDS)
             with _stop_servers(testbed, site):
                 directory, _ = _create_backup(operator, site, "--skip-lost-shards")
