@@ -17,6 +17,10 @@ A backup was a manual copy of raw frames into a local directory, at 150 to 240 M
 Only the chosen designs were built. A backup verifies each file of a directory by reading it, as before, and trusts the size of an object in a bucket.
 A snapshot deletes the packs that were listed before it read the store, and only if the store still has all their answers.
 
+A review found three ways to a backup that nobody can decrypt. A continuous backup wrote `keys.bin` only at its start, so it refilled an emptied
+location without it; it now checks that object at every poll. A rotation replaced the masking key's slot, which locked out an earlier copy of the
+site's directory; slots now stay. A new key in a bucket reused the segments of the former one; that location is now refused.
+
 SeaweedFS accepted 200 MB into eight volumes of 1 MB, because it measures them only every few seconds. The test of a full server writes slowly.
 
 ## Where the time goes

@@ -216,6 +216,45 @@ async def test_backup_opens_with_its_key_file_or_a_masking_key_only(site, tmp_pa
     assert (await restore.restore_site(site.config, backup)).frame_count == 200
 
 
+async def test_masking_key_from_before_a_rotation_still_decrypts_the_backup(site, tmp_path):
+    await site.upload_frames(0)
+    await create.create_backup(site.config, backup := tmp_path / "backup")
+    rotated = replace_masking_keys(site.config, tmp_path, keeps_old_key=True)
+    await create.create_backup(rotated, backup)
+    await create.create_backup(rotated, new_backup := tmp_path / "new")
+    get_key_file(site.config).unlink()
+    result = await restore.restore_site(site.config, backup, skips_key_check=True)
+    assert result.frame_count == 200
+    with pytest.raises(InvalidInputError, match="decrypts"):  # The old key may have been stolen.
+        await restore.restore_site(site.config, new_backup)
+
+
+async def test_segments_without_their_key_slots_are_not_reused(site, tmp_path):
+    await site.upload_frames(0)
+    await create.create_backup(site.config, tmp_path)
+    for name in "keys.bin", "snapshot.enc":
+        (tmp_path / name).unlink()
+        with pytest.raises(InvalidInputError, match=r"without their keys\.bin"):
+            await create.create_backup(site.config, tmp_path)
+
+
+async def test_continuous_backup_refills_an_emptied_location(site, tmp_path, monkeypatch):
+    monkeypatch.setattr(continuous, "POLL_SECONDS", 0.05)
+    monkeypatch.setattr(continuous, "_RETRY_SECONDS", 0)
+    await site.upload_frames(0)
+    backup, snapshots = tmp_path / "backup", asyncio.Queue()
+    task = asyncio.create_task(
+        continuous.run_continuous_backup(site.config, backup, snapshots.put_nowait)
+    )
+    await asyncio.wait_for(snapshots.get(), 60)
+    backup.rename(tmp_path / "removed")
+    await asyncio.wait_for(snapshots.get(), 60)
+    task.cancel()
+    await asyncio.wait([task])
+    with hide_worker_files():
+        assert (await restore.restore_site(site.config, backup)).frame_count == 200
+
+
 async def test_changed_object_is_detected_and_the_next_backup_repairs_it(site, tmp_path):
     await site.upload_frames(0)
     await create.create_backup(site.config, tmp_path)
@@ -292,7 +331,7 @@ async def test_backup_and_restore_keep_few_segments_open(site, tmp_path, monkeyp
     observe_method(WorkerLinks.put_segment)
     assert len((await create.create_backup(site.config, tmp_path)).list_file_names()) == 24
     await restore.restore_site(site.config, tmp_path)
-    assert max(open_counts) <= 2
+    assert max(open_counts) < create.TRANSFER_COUNT  # One for each of the other transfers.
 
 
 async def test_failed_upload_whose_sequence_was_reused_can_be_repeated(site, tmp_path):

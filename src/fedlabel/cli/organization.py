@@ -253,6 +253,7 @@ def replace_keys(directory: Path, keep_tokens: bool) -> None:
         f"Fingerprint:   {fingerprint}",
         "Next: give the new ca.pem to your own clients, have the public file pinned with "
         "`fedlabel federation update-keys`, and install the result everywhere.",
+        "Update your off-site copy of this directory. A restore needs its keys.",
     ]
     if not keep_tokens:
         lines.append("All tokens were revoked. client.json has a new one; add the accounts again.")

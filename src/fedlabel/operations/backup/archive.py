@@ -22,10 +22,11 @@ from msgspec.structs import replace
 
 from fedlabel.core import codec
 from fedlabel.errors import FormatError, NotFoundError
-from fedlabel.operations.backup.encryption import OVERHEAD_BYTES, Cipher
+from fedlabel.operations.backup.encryption import OVERHEAD_BYTES, Cipher, write_key_slots
 from fedlabel.services.worker.event_copy import Records
 from fedlabel.services.worker.manifest import Manifest, Shard
 from fedlabel.services.worker.storage import parse_file_name
+from fedlabel.storage.node.config import NodeConfig
 from fedlabel.storage.objects import DirectoryStore, ObjectStore, S3Settings, open_object_store
 from fedlabel.storage.pool.segment import Segment
 from fedlabel.storage.store.interface import Item
@@ -106,6 +107,10 @@ class Archive:
         self._cipher = cipher
         self._sizes: dict[str, int] = {}
         self._verified_names: set[str] = set()
+
+    def refresh_keys(self, config: NodeConfig) -> bool:
+        """Return whether the location had lost its key slots, and so perhaps other objects."""
+        return write_key_slots(config, self._objects, self._cipher)
 
     def list_objects(self) -> list[str]:
         """Call it before `has_object` and `write_parts`."""

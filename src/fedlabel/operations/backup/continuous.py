@@ -116,6 +116,8 @@ class _Follower:
 
     async def _write_due_snapshot(self) -> None:
         """Wait until the log rests, because the load of a snapshot would show in reply times."""
+        if await asyncio.to_thread(self._writer.archive.refresh_keys, self._writer.config):
+            self._due_time = -math.inf
         items = filter(None, await self._store.get_many([HEAD_KEY, ACCOUNTS_KEY]))
         revision = max((item.revision for item in items), default=0)
         state = revision, await self._store.count_keys(DONE_ERASURE_PREFIX)
