@@ -47,3 +47,38 @@ unequal sites and outages, AP was 0.07. A bounded wait, P1 as worded and hiding 
 - After a rebuild of the alliance store, an absent site caused the abort of a round that the lost log had committed. Other sites had queued its slots, and
   one day had 365 assignments of 300. A rebuilt round now waits for every site in its last step.
 - A backup from an absence reported its labels in a version that omitted the site. The state now keeps each site's last 16 gaps.
+
+## Quality
+
+`benchmarks/optional_sites.py`: 36 sites, pools that differ by a factor of 50, 400,000 units, teams of 2 to 30 with 17 labels a day each, a budget of 2,000,
+26 calendar days. Every site, also a required one, has two outages a month of 2 hours to 4 days, in which its experts wait too. Idle rounds are skipped.
+A run takes about four minutes on one core.
+
+| `manifold`, seed 0 | 1 h | 6 h | 24 h | All required |
+|---|--:|--:|--:|--:|
+| Macro AP; worst class | 0.63; 0.49 | 0.64; 0.51 | 0.63; 0.52 | 0.07; 0.00 |
+| Versions | 18 | 18 | 17 | 4 |
+| Days in which rounds waited for an outage | 3.5 | 9.4 | 17.6 | 24 |
+| Budget used | 79% | 79% | 76% | 16% |
+| Full-weight labels a working day; of defects | 702; 73 | 722; 75 | 693; 73 | 125; 4 |
+| Share of the labels at optional sites | 73% | 73% | 73% | – |
+
+| AP (worst class) at 6 h | Seed 0 | Seed 1 |
+|---|--:|--:|
+| `manifold` | 0.64 (0.51) | 0.68 (0.59) |
+| `heating` | 0.84 (0.72) | 0.80 (0.60) |
+| `clusters` | 0.94 (0.89) | 0.59 (0.01) |
+
+- **The days.** I expected a short wait to win, since 36 sites start 2.4 outages a day. It does not: the budget allows about one batch a day, and a wait of 24 hours
+  still leaves a gap for it on most days. The wait would matter with teams on call, which I did not measure.
+- **The labels.** Of about 1,580 labels a day, 55% are fillers. Each optional site needs its own margin of them.
+- `clusters` with seed 1 never found one class. I did not examine why.
+- Not measured: waits of 1 and 24 hours with more than one seed, and required sites other than the largest (`--required random`).
+
+## Fault testing
+
+- The simulator does not start a round that would only wait in its prepare phase. It runs it in the first period in which it can end, so that both engines are
+  deterministic. The waits themselves are tested by the fault schedules. A loop with virtual time failed there, because the export of thresholds uses threads.
+- The checker excused every entry before a site's last snapshot, which would have hidden a missed commit. Only a restore excuses entries now.
+- Counting claims did not detect a planted bug that gave a backlog's budget to the other sites, because a late team rarely returns on a full day. The checker
+  now counts a frame on every day from its release to its claim.
