@@ -14,6 +14,8 @@ _DRAW_MESSAGE_COUNTS = (0, 1, 2, 2)
 _MAX_DELAY_SECONDS = (0.0, 0.5, 10.0)
 _STALL_SECONDS = 4.0
 _CALENDAR_STEP_SECONDS = 4 * 3600
+_MAX_STALL_COUNT = 6
+"""So many calendar steps exceed every site's wait."""
 
 
 class Outages:
@@ -62,13 +64,18 @@ class Outages:
 
     async def advance_calendar(self, round_task: asyncio.Task[None]) -> None:
         """Let hours pass whenever the log stands still, because a wait counts calendar time."""
-        log, record_count = open_alliance_log(self._alliance.store), -1
+        log, record_count, stall_count = open_alliance_log(self._alliance.store), -1, 0
         while not round_task.done():
             await asyncio.wait([round_task], timeout=_STALL_SECONDS)
             previous_count, record_count = record_count, await log.fetch_record_count()
             is_cut_off = not self._nodes.cut_off_sites.isdisjoint(self._alliance.sites)
             if is_cut_off and record_count == previous_count and not round_task.done():
                 self._alliance.time += _CALENDAR_STEP_SECONDS
+                stall_count += 1
+            stored = await self._alliance.rounds.get_current()
+            # A lost store may have held this round's commit, so it waits for every site.
+            if stored and stored.current.summary.is_rebuilt and stall_count >= _MAX_STALL_COUNT:
+                self.end_outages()
 
     def _list_optional_sites(self) -> list[str]:
         return [site.name for site in self._alliance.federation.members if site.is_optional]
