@@ -52,7 +52,7 @@ unequal sites and outages, AP was 0.07. A bounded wait, P1 as worded and hiding 
 
 `benchmarks/optional_sites.py`: 36 sites, pools that differ by a factor of 50, 400,000 units, teams of 2 to 30 with 17 labels a day each, a budget of 2,000,
 26 calendar days. Every site, also a required one, has two outages a month of 2 hours to 4 days, in which its experts wait too. Idle rounds are skipped.
-A run takes about four minutes on one core.
+A run takes about four minutes on one core. All runs precede the private index as a default.
 
 | `manifold`, seed 0 | 1 h | 6 h | 24 h | All required |
 |---|--:|--:|--:|--:|
@@ -82,3 +82,8 @@ A run takes about four minutes on one core.
 - The checker excused every entry before a site's last snapshot, which would have hidden a missed commit. Only a restore excuses entries now.
 - Counting claims did not detect a planted bug that gave a backlog's budget to the other sites, because a late team rarely returns on a full day. The checker
   now counts a frame on every day from its release to its claim.
+- 114 schedules with optional sites found two bugs, both with the workload `outage-restores`: a rebuilt round was aborted after sites had queued its slots, and
+  a restored site's labels named a version that omitted it. Both schedules pass since the fixes.
+- On real processes, a first run of seven absences found the lost pool above, and so never reached the checker. A second, with `absence-rotate-keys` and
+  `absence-in-return`, had 14 rounds without the site, 2,949 labels and no violation. `absence-join` has not run, `suspend-unreachable` has not run to
+  its end, and `absence-old-store` has not been repeated since the fix.
