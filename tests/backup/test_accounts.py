@@ -55,6 +55,23 @@ async def test_dropping_old_revocations_revives_no_token(monkeypatch):
     assert await registry.list_accounts() == [ACCOUNTS[1], last_account]
 
 
+@pytest.mark.parametrize("generation", [0, 1])
+@pytest.mark.parametrize("forged_index", [0, 1])
+async def test_restore_accepts_no_account_that_one_worker_has_forged(
+    stopped_cluster, generation, forged_index
+):
+    """`a` is an initial token, `b` was added after the backup, and `c` was revoked after it."""
+    config = stopped_cluster.configs[stopped_cluster.find_nodes(Role.SITE_SERVER)[0]]
+    config, store = replace(config, initial_tokens=(ACCOUNTS[0],)), MemoryStore()
+    backup = AccountTable((ACCOUNTS[2],), key_id=config.key_id)
+    copies = [AccountTable((ACCOUNTS[1],), frozenset("c"), key_id=config.key_id)]
+    forged = AccountTable(tuple(ACCOUNTS), generation=generation, key_id=config.key_id)
+    copies.insert(forged_index, forged)
+    assert await recover_accounts(config, store, [backup], True, copies) is None
+    valid_accounts = (await read_account_table(store)).list_accounts(config.initial_tokens)
+    assert set(valid_accounts) == set(ACCOUNTS[:2])
+
+
 @pytest.mark.parametrize("is_restored_again", [False, True])
 async def test_rollback_with_suspended_uploads_keeps_only_the_last_restores_token(
     stopped_cluster, is_restored_again

@@ -1,7 +1,10 @@
 """The accounts after a restore or a rebuild. No revoked token may become valid again."""
 
+import functools
 import time
 from collections.abc import Iterable, Sequence
+
+from msgspec.structs import replace
 
 from fedlabel.core import codec
 from fedlabel.storage.node.accounts import (
@@ -20,14 +23,32 @@ async def read_account_table(store: Store) -> AccountTable:
     return codec.decode(item.value, AccountTable) if item else AccountTable()
 
 
+def _merge_worker_copies(
+    table: AccountTable, copies: Sequence[AccountTable], initial_tokens: tuple[InitialToken, ...]
+) -> AccountTable:
+    """A compromised worker can forge its copy, so an account must be valid under each copy."""
+    merged = functools.reduce(AccountTable.merge_table, copies, table)
+    accounts = set(merged.list_accounts(initial_tokens))
+    unconfirmed_hashes = frozenset(
+        account.token_hash
+        for copy in copies
+        for account in accounts.difference(table.merge_table(copy).list_accounts(initial_tokens))
+    )
+    return merged.merge_table(replace(merged, revoked_hashes=unconfirmed_hashes))
+
+
 async def recover_accounts(
-    config: NodeConfig, store: Store, copies: Iterable[AccountTable], are_copies_current: bool
+    config: NodeConfig,
+    store: Store,
+    copies: Iterable[AccountTable],
+    are_copies_current: bool,
+    worker_copies: Sequence[AccountTable] = (),
 ) -> str | None:
-    """Merge `copies` into `store`. If they may be old, revoke all tokens and return a new one."""
+    """Merge all copies into `store`. If they may be old, revoke all tokens and return a new one."""
     table = AccountTable(key_id=config.key_id)
     for copy in [await read_account_table(store), *copies, AccountFile(config).table]:
         table = table.merge_table(copy)
-    token = None
+    table, token = _merge_worker_copies(table, worker_copies, config.initial_tokens), None
     if not (are_copies_current or config.is_local_cluster):
         token, table = _revoke_tokens(table, "operator")
     await store.commit({}, {ACCOUNTS_KEY: codec.encode(table), FALLBACK_ACCOUNTS_KEY: None})

@@ -171,12 +171,12 @@ async def restore_site(
                 current, suspended_at=suspended_at, last_upload_at=last_upload_at
             )
         )
-        tables = await _call_workers(
+        worker_tables = await _call_workers(
             links, ACCOUNT_TABLE_PATH, AccountTable(key_id=config.key_id), AccountTable
         )
-        tables.append(await read_account_table(restore.other))
+        tables = [await read_account_table(restore.other)]
         token = await recover_accounts(
-            config, restore.staging, tables, are_workers_intact or keeps_tokens
+            config, restore.staging, tables, are_workers_intact or keeps_tokens, worker_tables
         )
         needs_fallback = not (token or config.is_local_cluster)
         fallback_token = await add_fallback_operator(restore.staging) if needs_fallback else None
