@@ -84,3 +84,8 @@ former result of 3.11.7 on all 87,381 strings of up to 8 characters from `a`, a 
 ## etcd
 
 conda-forge still ends at 3.4.16, so STALL-57 stays open.
+
+## A server that hangs behind nginx
+
+nginx detects a stopped process only in the TLS handshake of a new connection. With 32 idle upstream connections and their default timeout of 60 s,
+a client with the pages' timeouts got no response for 70 s. With `keepalive_timeout 1s` it got one after 2.5 s. Each was one run.

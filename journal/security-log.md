@@ -70,6 +70,14 @@ Three alternating runs before and after the log and single sign-on, each with a 
 | `POST /v1/accounts`, p50 in ms | 28.6, 27.8, 22.7 | 42.2, 33.8, 29.9 |
 | Uploads of one frame that get 429, of about 4,000 offered in 4 s | 601, 1,339, 1,387 | 373, 1,444, 1,900 |
 
-Two cores cannot take 1,000 uploads a second, so the last row shows only their overload. The store is safe from a flood, but the
+Two cores cannot take 1,000 uploads a second, so the last row shows only their overload. On 32 idle AMD EPYC cores,
+`python -m benchmarks.storage.small_uploads load:1000:both --seconds 10` accepted 795, 828 and 832 a second before, and 827, 811 and 842
+after, in alternating runs. The p99 was 543 to 610 ms before, and 520 to 562 ms after. The one upload process was the limit in both. The store is safe from a flood, but the
 server's event loop is not: in one run of `benchmarks.latency.label_save --sites 3 --experts 12 --phases idle flood`, whose flood shared those cores and reached
 288 requests a second, the median save rose from 34 to 56 ms.
+
+## Accounts on the workers
+
+A restore merged every worker's copy of the account table, so one compromised worker could add an operator, or revive a revoked token with a
+higher generation. Taking only revocations would lose all accounts since the backup. A MAC needs a key, and a restore needs none so far. So an
+account must be valid under each worker's copy. A worker that was down while an account was added costs that account, and a site with one worker gains nothing.

@@ -64,6 +64,8 @@ def test_requested_packs_reach_an_expert_once_and_within_the_quota(page, cluster
     packs += [{"group_id": f"p{index}"} for index in range(40, 47)]
     refusals = [item["refusal"] for item in operator.request_labels(packs)["items"]]
     assert refusals == ["not_found"] * 2 + [None] * 7 + ["quota"]
+    *_, event = (item for item in operator.iterate_events() if item["action"] == "add_requests")
+    assert event["details"] == {"request": "POST /v1/queue/requests", "item_count": len(packs)}
     operator.start_erasure(group_id="p45")
     assert len(run_json_command("queue", "requests", *site)) == 19
     for name in "site_0", "site_2":

@@ -115,6 +115,7 @@ async def test_claims_come_from_the_id_token_or_else_from_user_info(provider):
         {"iss": "https://other.example"},
         {"aud": "other"},
         {"aud": ["client", "other"]},
+        {"aud": []},
         {"azp": "other"},
         {"nonce": "other"},
         {"nonce": None},
@@ -153,6 +154,13 @@ async def test_further_audience_must_be_trusted(provider):
         await provider.sign_in(changes)
     provider.settings = replace(provider.settings, trusted_audiences=("project",))
     assert (await provider.sign_in(changes)).subject == "17"
+
+
+@pytest.mark.parametrize("changes", [{"aud": "project"}, {"aud": ["project"], "azp": "client"}])
+async def test_trusted_audience_does_not_replace_the_client_id(provider, changes):
+    provider.settings = replace(provider.settings, trusted_audiences=("project",))
+    with pytest.raises(ForbiddenError, match="ID token is invalid"):
+        await provider.sign_in(changes)
 
 
 async def test_user_info_of_another_subject_is_refused(provider):

@@ -253,7 +253,7 @@ def create_handler(
                 details = route_details | select_details(arguments, arguments.get("body"))
                 async with events.record_change(caller, action, details):
                     result = await call_endpoint(request, account, arguments)
-                    details |= select_details(result)
+                    details |= select_details(result) | _count_content(result)
             else:
                 result = await call_endpoint(request, account, arguments)
         response = _create_response(result)

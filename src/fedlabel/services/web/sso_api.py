@@ -22,6 +22,7 @@ from fedlabel.storage.store.event_details import select_details
 CODES_PER_SECOND = 20
 """Anyone can make a replica send a code to the provider."""
 _MAX_NAME_LENGTH = 60
+_MISSING_GROUPS_HINT = "; an operator checks --scope and --groups-claim of `fedlabel sso enable`"
 
 RedirectUri = Annotated[str, msgspec.Meta(max_length=2000)]
 PageRole = Literal["expert", "operator", "observer"]
@@ -127,6 +128,7 @@ class SsoApi:
                 raise ForbiddenError(
                     f"{name} is in no group with the role {' or '.join(body.roles)}; the "
                     f"provider's claim {settings.groups_claim!r} has {len(identity.groups)} groups"
+                    + ("" if identity.groups else _MISSING_GROUPS_HINT)
                 )
         except ForbiddenError as error:
             self._events.record_refusal(caller, SIGN_IN, error, details)
