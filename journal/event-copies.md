@@ -74,4 +74,27 @@ changes since "before". The goal was a p99 of 50 ms, which neither meets on that
 | The wait after the handler | 20 to 23; 116 to 127 | 42 to 71; 208 to 381 | 746 to 780; 280 to 600 |
 | Concurrent commits share a request | 25 to 31; 149 to 210 | 39 to 77; 207 to 274 | 622 to 740; 534 to 629 |
 
-The remaining cost was not profiled. The benchmark's refills bypass the server, so each causes a pass for three workers, which is the first suspect.
+The remaining cost was timed with that benchmark on seven shared cores, at a load average of 12 to 31 on the machine. Each new set of picks rewrites the head, so
+claims then wait for a pass. The benchmark adds picks four times a second, and a real site once for each draw.
+
+| Variant | Passes in 10 s | Save: p50; p99, ms |
+|---|---|---|
+| As it is, one run. A pass took 135 ms at the median, and a direct write 5 ms. | 122 | 100; 229 |
+| Claims cause no pass, which is unsafe, one run | 14 | 35; 148 |
+| Commits are not copied, one run | 14 | 32; 175 |
+| `--refill-frames 3000`, three runs | Not counted | 31 to 35; 180 to 343 |
+| The same, and commits are not copied, alternating with those | Not counted | 13 to 19; 216 to 294 |
+
+With rare picks, the copy adds about 15 ms to the median, and the p99 ranges overlap. Sending a claim's pick with it would remove these passes. That is not built.
+
+## Losses on real processes
+
+Two simulated experts labeled for 15 s before each SIGKILL. One run each, at a load average of 160 to 220 on 32 cores. No frame was shown twice afterwards.
+
+| Lost | Labels acknowledged in those 15 s | Missing | Oldest missing |
+|---|---|---|---|
+| All disks, with a continuous backup to a directory | 185 | 16 | 1.9 s |
+| All disks, with one to SeaweedFS | 147 | 2 | 0.03 s |
+| The three store disks, with an earlier backup | 152 | 0 | |
+
+The backup's age in the status peaked at 2.9 s. An erasure left the backup 3 s after it finished, and a rolled-back worker 19 s after its start.
