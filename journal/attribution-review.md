@@ -1,6 +1,6 @@
 # A review of the index's default, the search and the requests
 
-It repeats `audit location` with seeds from 1000, and prints ρ by query and the round in which the defect got a confirmed component. All teams are rationed.
+It repeats `audit location` with seeds from 1000, and prints ρ by query and the round in which the defect got a confirmed component. Teams are rationed, unless it says otherwise.
 
 ## The index, with fillers
 
@@ -46,8 +46,22 @@ because with 8 features the fillers avoid the defect.
 | 32 features, 400 units of a cluster, never found | 0.21 | 0.004 |
 | The same, found from ten examples | 2.9, 2.6 | 0.23, 0.06 |
 
-Most of it is in the calibrations. The likely cause is that a draw's fillers take 4% of the small pool, and 0.5% of the large one.
+With 20,000 and 200,000 units and 8 features, three trials now had 0, of which two found the defect. In the table, most of ρ is in the calibrations. The likely cause is that a draw's fillers take 4% of the small pool, and 0.5% of the large one.
 One search picked about 72 defects, where the class limit is 25. Both sites cut them alike, and the two worlds kept 98 picks each.
+
+## On call (LEAK-41)
+
+With thresholds that follow the directed picks, six of the seeds 2000 to 2007 of `on-call-clusters` never found the defect. The other two had ρ = 12 and 2.3, against 128 and 1.0 without
+that change. In both, the site with the clusters reaches its allowance on the first day if it also holds the defect. So count only the trials that find the defect.
+
+## Changed tests
+
+| Change | Check |
+|---|---|
+| The removal audit's `cancellations` case has another seed. | Seed 0 has no violation, but none of its removed units has a label any more. |
+| LEAK-35's case declares 10 s for a frame instead of 20 s. | With 20 s, seeds 6 to 8 show no difference, so the expected failure needed a harder case. |
+
+`audit removal` with seeds 1000 and 1001 had no violation in 24 replays of `sittings` and `on-call`.
 
 ## Requests
 
