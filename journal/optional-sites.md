@@ -46,6 +46,7 @@ unequal sites and outages, AP was 0.07. A bounded wait, P1 as worded and hiding 
 - A site that failed before a step, and was restored while absent, lost its whole pool, because nothing bounded that step's charges. The state now keeps them.
 - After a rebuild of the alliance store, an absent site caused the abort of a round that the lost log had committed. Other sites had queued its slots, and
   one day had 365 assignments of 300. A rebuilt round now waits for every site in its last step.
+- A file that changed between two prepare phases was never noticed, and the round waited for good.
 - A backup from an absence reported its labels in a version that omitted the site. The state now keeps each site's last 16 gaps.
 
 ## Quality

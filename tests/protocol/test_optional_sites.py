@@ -386,6 +386,22 @@ async def test_new_class_and_new_site_do_not_need_an_absent_site():
     assert (await site.models.get_lineage(version)).members == tuple("abcdefg")
 
 
+async def test_file_that_changes_between_two_prepare_phases_is_noticed():
+    alliance = create_optional_alliance(hours=0)
+    await alliance.run_next_round()
+    changed = federation_edits.add_class(alliance.federation, "crack")
+
+    async def change_file(site, request):
+        if site.name == "e":
+            alliance.federation = changed
+            raise UnavailableError("cut off")
+        return await site.participant.handle(request)
+
+    alliance.intercept = change_file
+    assert (await asyncio.wait_for(alliance.run_next_round(), 30)).absent_sites == ("e",)
+    assert get_state(alliance).federation.classes == changed.classes
+
+
 async def test_coordinator_whose_clock_is_ahead_omits_no_site_early():
     alliance = create_optional_alliance()
     await alliance.run_next_round()

@@ -355,11 +355,8 @@ class RoundDriver:
         self, stored: StoredRound, state: PublicState
     ) -> tuple[Opening, Exchange, dict[str, Reply] | None]:
         """Repeat the prepare phase without the optional sites that fail, until all accept."""
-        summary, desired, file = (
-            stored.current.summary,
-            self._get_federation(),
-            state.federation_file,
-        )
+        summary, file = stored.current.summary, state.federation_file
+        desired = self._get_federation()
         is_new = desired != file and desired.can_replace(file or state.federation)
         opening = Opening(summary.round_index, summary.is_scheduled, desired if is_new else None)
         optional_names = [site.name for site in desired.members if site.is_optional]
@@ -377,6 +374,8 @@ class RoundDriver:
             replies = await self._run_exchange(stored, state, exchange)
             if not exchange.omitted_sites:
                 return opening, exchange, replies
+            if self._get_federation() != desired:  # The next exchange would not notice that.
+                raise _InterruptedError
             absent_names.update(exchange.omitted_sites)
 
     async def _handle_planning_error(
