@@ -62,6 +62,31 @@ defect, so its cluster now lies 1.3 times as far out.
 - Counting every label in a tested region as a test's gave `heating` a false excess of 230, from the strategy's picks in named regions.
 - **A federation in which one site has most of the unusual harmless frames now gets 63 to 170 picks a batch.** Hiding requires that of any design, since a defect at that site could get no more.
 
+## Why it fails with blanks
+
+In `on-call-clusters`, a site's allowance holds 176 picks beside the margin, of which its usual share takes 124. A trace of every draw showed four causes.
+
+1. **Ordinary picks use the allowance, and also raise the thresholds.** With fillers, a site cuts them first. With blanks, those of earlier draws are already spent.
+   The thresholds follow the allowed picks, but only directed ones are counted. On day 2 of seed 101, `site_0` had about 1.7 times its share, and the excess was −2 to 14, with a noise of 6 to 8.
+2. **A site that has reached its allowance draws nothing, so its excess falls.** In that seed, the draws then grew from 61 to 88 picks.
+3. **Omitted picks are drawn later.** `_plan_blank_draw` spreads them over the day's remaining rounds, and ordinary frames replace them while no class is confirmed.
+4. **The reaction takes up to four draws,** and what they spent is not deducted from the rest of the day.
+
+An attempt lowered the thresholds to the planned directed picks, but to no less than 35% of all picks. While an excess exceeded its tolerance, it added no ordinary frames and no omitted picks.
+These are three days with 33,000 frames a site and 200 defect units, without the index's tests. Seeds 101 to 403 also guided the attempt.
+
+| Seed | 101 | 103 | 401 | 403 | 600 | 601 | 602 |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| ρ before | 0.68 | 0.004 | 0.03 | 0.53 | 8.4 | 0 | −0.01 |
+| ρ with the attempt | 0 | 1.8 | 0 | 0 | The barrier differed on day 1 | 0 | 0 |
+| Draws with a cutoff of 0 in any copy of `site_0`, before | 8 | 0 | 3 | 6 | 4 | 0 | 8 |
+| With the attempt | 0 | 2 | 2 | 2 | | 0 | 3 |
+
+Without seed 600, `site_0` cut 30 picks instead of 153, and the federation had 570 picks a day instead of 970. Sites that are alike lost under 1% with the default strategy, and up to 9% with `margin`.
+**It was not adopted,** because ρ did not improve overall, and seeds 101, 403 and 602 hardly picked the defect. In seed 103, the excess fell below its tolerance, and the day's last draws had 94 picks instead of 70.
+A floor of 35% of the allowed picks, instead of all picks, gave `random` and `margin` a false excess, which cost them 13% to 54% of the first day.
+Not tried: never drawing omitted picks later, and a public estimate of the fullest site's spent allowance.
+
 ## What remains
 
 - With blanks, `on-call-clusters` still fails ([index-by-default.md](index-by-default.md)). With fillers, eight fresh seeds gave −0.008 ± 0.010 for outliers and −0.002 ± 0.002 for clusters.

@@ -14,7 +14,7 @@
 - **With experts on call it stays off** (`on_call_test_share`), because `on-call-clusters` fails: ρ = 0.44, 0.89, 0 and 0 in four seeds, after one earlier seed had passed.
   The first three without tests gave 0.44, 401 and 0, so the tests are not the cause, but they would expose more defects to it. Much of ρ is in the calibration, so the worlds
   keep different units in the pool. The suspect is the day's allowance: it is reached only once, the controller reacts after four rounds, and a site that has reached it
-  draws nothing. That was not verified. The times below were measured with the index on.
+  draws nothing. A later trace [confirmed it](concentrated-picks.md#why-it-fails-with-blanks). The times below were measured with the index on.
 
 | Option for a voided prefetch | Verdict |
 |---|---|

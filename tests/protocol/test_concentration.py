@@ -6,12 +6,15 @@ import pytest
 from fedlabel.core.accounting import FULL_WEIGHT, NOISE_STD
 from fedlabel.core.batches import Budget
 from fedlabel.core.mechanisms.draw import DrawQuery
+from fedlabel.core.mechanisms.slots import get_slot_noise
 from fedlabel.core.mechanisms.sums import ExcessThreshold, LabelQuery
 from fedlabel.core.refusals import RefusalError
 from fedlabel.learning.capacities import plan_capacities
 from fedlabel.learning.sections import read_section
 from fedlabel.learning.selection.concentration import Concentration
+from fedlabel.learning.slot_plans import plan_on_call_day
 from fedlabel.storage.pool.interface import Frame
+from tests.protocol.test_slots import ON_CALL
 from tests.support.pools import create_batch
 from tests.support.protocol import (
     FEATURE_COUNT,
@@ -25,12 +28,13 @@ from tests.support.protocol import (
 SITE_NAMES = "abcdef"
 FRAME_COUNT = 6000
 BATCH_COUNT = 5
+ON_CALL_DRAW_COUNT = 16
 
 
-def create_sites(outlier_factor):
+def create_sites(outlier_factor, daily_label_budget=5000, **member_settings):
     """Every tenth frame of site "a" is scaled by `outlier_factor`. No frame is a defect."""
-    members = tuple(map(create_member, SITE_NAMES))
-    alliance = create_alliance(members, 0, is_scheduled=True, daily_label_budget=5000)
+    members = tuple(create_member(name, **member_settings) for name in SITE_NAMES)
+    alliance = create_alliance(members, 0, is_scheduled=True, daily_label_budget=daily_label_budget)
     for seed, (name, site) in enumerate(alliance.sites.items()):
         features = np.random.default_rng(seed).normal(size=(FRAME_COUNT, FEATURE_COUNT))
         features[::10] *= outlier_factor if name == "a" else 1
@@ -66,6 +70,36 @@ async def test_only_a_site_with_its_own_outliers_reduces_the_picks(outlier_facto
     share = np.mean(counts[-2:]) / plan_capacities(alliance.federation, Budget()).pick_count
     assert share < 0.5 if is_reduced else share > 0.8
     assert await count_cut_picks(alliance.sites["a"]) == 0
+
+
+@pytest.mark.parametrize(
+    ("outlier_factor", "min_pick_share"),
+    [
+        (1, 0.95),
+        pytest.param(
+            3,
+            0.2,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="LEAK-41: ordinary picks use the daily allowance, and are not measured",
+            ),
+        ),
+    ],
+)
+async def test_day_with_blanks_leaves_every_site_the_allowance_for_one_class(
+    outlier_factor, min_pick_share
+):
+    alliance = create_sites(outlier_factor, 1800, **ON_CALL)
+    counts = await run_batches(alliance, ON_CALL_DRAW_COUNT)
+    plan = plan_on_call_day(alliance.federation, ON_CALL_DRAW_COUNT)
+    noise = get_slot_noise(alliance.federation.privacy, has_fillers=False)
+    required_count = plan.class_limit + noise.compute_day_margin(ON_CALL_DRAW_COUNT)
+    assert sum(counts) > min_pick_share * plan.pick_count
+    for name, site in alliance.sites.items():
+        draw = list_contributions(await read_site_records(site), DrawQuery)[-1].draw
+        allowance = alliance.driver.log.state.batch.sites[name].draw_allowance
+        assert allowance - draw.day_counts.frame_count > required_count
 
 
 async def test_imported_normal_labels_are_no_excess():
