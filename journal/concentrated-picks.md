@@ -72,7 +72,7 @@ In `on-call-clusters`, a site's allowance holds 176 picks beside the margin, of 
 3. **Omitted picks are drawn later.** `_plan_blank_draw` spreads them over the day's remaining rounds, and ordinary frames replace them while no class is confirmed.
 4. **The reaction takes up to four draws,** and what they spent is not deducted from the rest of the day.
 
-An attempt lowered the thresholds to the planned directed picks, but to no less than 35% of all picks. While an excess exceeded its tolerance, it added no ordinary frames and no omitted picks.
+An attempt (experiments/discovery/on_call_thresholds.patch) lowered the thresholds to the planned directed picks, but to no less than 35% of all picks. While an excess exceeded its tolerance, it added no ordinary frames and no omitted picks.
 These are three days with 33,000 frames a site and 200 defect units, without the index's tests. Seeds 101 to 403 also guided the attempt.
 
 | Seed | 101 | 103 | 401 | 403 | 600 | 601 | 602 |
