@@ -88,3 +88,8 @@ A run takes about four minutes on one core. All runs precede the private index a
 - On real processes, a first run of seven absences found the lost pool above, and so never reached the checker. A second, with `absence-rotate-keys` and
   `absence-in-return`, had 14 rounds without the site, 2,949 labels and no violation. `absence-join` has not run, `suspend-unreachable` has not run to
   its end, and `absence-old-store` has not been repeated since the fix.
+
+## With the default index
+
+The six runs with a wait of 6 hours gave a median AP of 0.75 (0.59 to 0.87), with 657 full-weight labels a day. `absence-old-store`, `absence-join` and
+`suspend-unreachable` then ran on real processes with the default holds: 28 rounds, 13 of them without a site, and no violation.

@@ -6,6 +6,7 @@ import json
 import signal
 import time
 import tomllib
+from unittest import mock
 
 import numpy as np
 import onnxruntime
@@ -18,6 +19,7 @@ from fedlabel.services.site.labels.assignments import iterate_assignments
 from fedlabel.storage.node.config import Role
 from fedlabel.storage.store.etcd import open_store
 from fedlabel.tools.faults import history as events
+from fedlabel.tools.faults import site_workload
 from fedlabel.tools.faults import testbed as testbeds
 from fedlabel.tools.faults.checker import check_client_failures
 from fedlabel.tools.faults.checks import assignments, durability, privacy
@@ -222,7 +224,10 @@ def test_organizations_upgrade_one_at_a_time_while_experts_label(create_old, old
             OperatedSite(old.cluster, "site_0", tmp_path),
         )
         with testbed.workload.run_clients():
-            wait_until(lambda: testbed.workload.latest_version >= 6, 600)
+            # An open frame keeps the old release's batch open. Long ones can overlap until the
+            # day's budget is spent, and then no queue is left to upgrade.
+            with mock.patch.object(site_workload, "_ABSENCE_SECONDS", 3600):
+                wait_until(lambda: testbed.workload.latest_version >= 6, 600)
             run_command("backup", tmp_path / "backup", *site.options, program=old_program)
             expected = [compute_predictions(site.client, version) for version in range(1, 6)]
             upgrade_organizations(old, testbed)
