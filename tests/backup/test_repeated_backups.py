@@ -331,7 +331,7 @@ async def test_backup_and_restore_keep_few_segments_open(site, tmp_path, monkeyp
     observe_method(WorkerLinks.put_segment)
     assert len((await create.create_backup(site.config, tmp_path)).list_file_names()) == 24
     await restore.restore_site(site.config, tmp_path)
-    assert max(open_counts) < create.TRANSFER_COUNT  # One for each of the other transfers.
+    assert max(open_counts) <= 3  # One for each other of the four transfers.
 
 
 async def test_failed_upload_whose_sequence_was_reused_can_be_repeated(site, tmp_path):

@@ -4,6 +4,7 @@ import asyncio
 import math
 import random
 
+from fedlabel.core.mechanisms.draw import FinalQuery
 from fedlabel.services.coordinator.driver import open_alliance_log
 from fedlabel.tools.faults.schedules.nodes import PlannedOutage, SimulatedNodes
 
@@ -69,13 +70,17 @@ class Outages:
             await asyncio.wait([round_task], timeout=_STALL_SECONDS)
             previous_count, record_count = record_count, await log.fetch_record_count()
             is_cut_off = not self._nodes.cut_off_sites.isdisjoint(self._alliance.sites)
+            stall_count *= record_count == previous_count
             if is_cut_off and record_count == previous_count and not round_task.done():
                 self._alliance.time += _CALENDAR_STEP_SECONDS
                 stall_count += 1
             stored = await self._alliance.rounds.get_current()
-            # A lost store may have held this round's commit, so it waits for every site.
-            if stored and stored.current.summary.is_rebuilt and stall_count >= _MAX_STALL_COUNT:
-                self.end_outages()
+            is_rebuilt = stored and stored.current.summary.is_rebuilt
+            if is_rebuilt and stall_count >= _MAX_STALL_COUNT:
+                # A lost store may have held the commit, so the last step waits for every site.
+                state = await open_alliance_log(self._alliance.store).refresh()
+                if isinstance(state.pending_query, FinalQuery):
+                    self.end_outages()
 
     def _list_optional_sites(self) -> list[str]:
         return [site.name for site in self._alliance.federation.members if site.is_optional]
