@@ -51,10 +51,16 @@ def _check_response(url: str, status: int, body: bytes) -> bytes:
     return body
 
 
+def _check_session(session: aiohttp.ClientSession) -> None:
+    if session.closed:
+        raise UnavailableError("this server is stopping")
+
+
 async def send_request(
     session: aiohttp.ClientSession, method: str, url: str, body: bytes | memoryview | None = None
 ) -> bytes:
     """Return the response body. Any failure raises `UnavailableError`."""
+    _check_session(session)
     try:
         async with session.request(method, url, data=body and io.BytesIO(body)) as response:
             return _check_response(url, response.status, await response.read())
@@ -64,6 +70,7 @@ async def send_request(
 
 async def download_body(session: aiohttp.ClientSession, url: str) -> memoryview:
     """Like `send_request`, but into one buffer, because fresh memory costs as much as TLS."""
+    _check_session(session)
     try:
         async with session.get(url) as response:
             if response.status != 200 or response.content_length is None:
