@@ -10,6 +10,7 @@ import ssl
 
 import pytest
 import urllib3
+from cryptography import x509
 
 from fedlabel.client import Client
 from fedlabel.core.federation import Member
@@ -20,7 +21,6 @@ from fedlabel.operations.deployment.organization import Organization, get_server
 from fedlabel.services.worker.ledger_replica import LedgerFiles, LedgerReplica
 from fedlabel.storage.node.files import read_toml
 from fedlabel.storage.node.pid_file import find_pid
-from fedlabel.storage.node.tls import read_public_key
 from tests.support.cluster import wait_until
 from tests.support.commands import (
     invoke_command,
@@ -190,7 +190,9 @@ def test_init_can_be_repeated(tmp_path, effect_index):
     assert kill_command(effect_index, *line.split())
     invoke_command(line)
     pin = read_toml(tmp_path / "a.member.toml", Member).ca_certificate
-    assert read_public_key(pin) == read_public_key((tmp_path / "ca.pem").read_text())
+    # The pin omits the name constraints of ca.pem, and must have its subject and its key.
+    root = x509.load_pem_x509_certificate((tmp_path / "ca.pem").read_bytes())
+    root.verify_directly_issued_by(x509.load_pem_x509_certificate(pin.encode()))
 
 
 def test_repeated_worker_add_puts_no_second_worker_on_its_port(tmp_path):

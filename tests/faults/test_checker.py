@@ -20,6 +20,7 @@ from fedlabel.services.site.rounds.records import SnapshotRecord
 from fedlabel.tools.faults.checker import check_promises
 from fedlabel.tools.faults.evidence import Generation
 from fedlabel.tools.faults.history import (
+    Cancellation,
     Claim,
     Erasure,
     Fault,
@@ -33,6 +34,7 @@ from fedlabel.tools.faults.history import (
     SentReply,
     SiteRestore,
     SkippedImport,
+    StatedWeight,
     Upload,
     select_events,
 )
@@ -202,11 +204,16 @@ ALTERATIONS = {
     ),
     "unplanned weights": alter_draws(lambda draw, _: replace(draw, weights=draw.weights // 2)),
     "states the weight 1,": alter_assignment(weight=1),
+    "has the weight 0.5, but": lambda site, history: history.append(
+        StatedWeight(SITE, find_published(site).assignment_id, 0.5)
+    ),
+    "took the unclaimed slot": alter_assignment(claimed_at=None, is_imported=True),
     "frames on day 1, but": claim_on_one_day,
     "which no draw holds": add_events(SkippedImport(0, 1, SITE, "0" * 16)),
     "but spent": add_events(PrivacyRead(0, LATER, SITE, 1.0, is_final=True)),
     "refused a valid request": add_events(RefusalPeriod(0, 1, SITE), Refusal(2, 3, SITE, "409")),
     "no operator installed": change_roster,
+    "ignores the last installed roster": add_events(RosterChange((SITE, "a", "b"))),
     "above its cap": add_events(PrivacyRead(LATER, LATER, SITE, 8.1)),
     "fell from": add_events(PrivacyRead(0, 1, SITE, 2.0), PrivacyRead(2, 3, SITE, 1.0)),
     "had returned version": add_events(ModelRead(LATER, LATER, SITE, 0)),
@@ -378,6 +385,14 @@ def test_a_restore_may_lose_only_labels_that_no_worker_holds(
         SiteRestore(LATER - 2, LATER + 2, SITE, has_event_copies),
     ]
     assert bool(list_messages(evidence, history, "is lost")) == is_reported
+
+
+@pytest.mark.parametrize(("site_name", "is_reported"), [(SITE, False), ("small", True)])
+def test_an_import_may_take_the_slot_of_a_cancelled_pick(correct_run, site_name, is_reported):
+    evidence, history = copy.deepcopy(correct_run)
+    ALTERATIONS["took the unclaimed slot"](evidence.sites[SITE], history)
+    history.append(Cancellation(LATER, LATER, site_name))
+    assert bool(list_messages(evidence, history, "unclaimed slot")) == is_reported
 
 
 LOSSES = ["no restore", "save before the backup", "lost correction", "lost label"]

@@ -19,6 +19,8 @@ from fedlabel.core.noise import compute_share_std
 from fedlabel.core.replies import summarize_reply
 from fedlabel.errors import InvalidInputError, UnavailableError
 from fedlabel.learning.settings import get_versions
+from fedlabel.operations.backup.alliance import read_checkpoint, rebuild_alliance_store
+from fedlabel.operations.backup.bulk_writes import delete_prefix
 from fedlabel.operations.deployment import federation_edits
 from fedlabel.services.coordinator.driver import RoundDriver
 from fedlabel.services.site.ledger_replication import create_replica
@@ -31,6 +33,7 @@ from tests.support.protocol import (
     create_member,
     get_label_versions,
     has_query,
+    import_units,
     label_queue,
     list_assignments,
     read_site_records,
@@ -179,6 +182,17 @@ async def test_late_team_delays_a_batch_by_its_wait_and_gets_no_further_slots():
     assert not get_state(alliance).backlogs
 
 
+async def test_import_skips_the_backlog_of_a_late_team_during_a_batch_without_slots():
+    alliance = create_optional_alliance(daily_label_budget=450)
+    await alliance.run_next_round()
+    while get_state(alliance).batch.sites:
+        await run_batch(alliance, REQUIRED)
+    site = alliance.sites["e"]
+    assignments, _ = await site.queue.list_assignments(limit=5)
+    result = await import_units(site, [item.frame.unit for item in assignments])
+    assert (result.imported_count, len(result.skipped_frame_ids)) == (0, 5)
+
+
 @pytest.mark.parametrize("is_reachable", [False, True])
 async def test_slots_of_an_absent_or_late_site_count_against_every_later_day(is_reachable):
     alliance = create_optional_alliance("ef", daily_label_budget=450)
@@ -200,6 +214,24 @@ async def test_slots_of_an_absent_or_late_site_count_against_every_later_day(is_
     ]
     assert len(backlog) > 30
     assert 380 < len(claims) <= 450
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="STALL-201: it waits for every site")
+async def test_rebuilt_round_ends_without_an_optional_site_once_its_wait_has_passed():
+    alliance = create_optional_alliance()
+    await alliance.run_next_round()
+    await alliance.finish_queues()
+    alliance.cut_off("e", DrawQuery)
+    task = await alliance.start_blocked_round()
+    while set(alliance.driver.waiting_reasons) != {"e"}:
+        await asyncio.sleep(0.001)
+    task.cancel()
+    checkpoints = [await read_checkpoint(site.store, name) for name, site in alliance.sites.items()]
+    await delete_prefix(alliance.store, "")
+    await rebuild_alliance_store(alliance.store, alliance.federation, checkpoints)
+    alliance.driver = alliance.create_driver()
+    await advance_time(alliance, WAIT_SECONDS)
+    await asyncio.wait_for(alliance.driver.run_round(), 5)
 
 
 def has_commit(request):

@@ -25,7 +25,9 @@ async def list_blocked_units(store: Store, participant: Participant) -> np.ndarr
         reduced.units[reduced.weights == 0],
         *([draw.units] if draw and draw.is_padded else []),
     ]
-    if state.public.batch.padding != "none":
+    batch, has_backlog = state.public.batch, participant.name in state.public.backlogs
+    # A backlog outlasts the batch of its draw, and the next batch may have no draw.
+    if batch.padding != "none" or (batch.is_timed and has_backlog):
         parts.append((await read_index(store)).table.list_units("queued"))
     return np.concatenate(parts)
 

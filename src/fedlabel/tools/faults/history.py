@@ -69,6 +69,20 @@ class SkippedImport(Operation, frozen=True):
     assignment_id: str
 
 
+class StatedWeight(Event, frozen=True):
+    """The training `weight`, from 0 to 1, that the API gave for a label."""
+
+    site: str
+    assignment_id: str
+    weight: float
+
+
+class Cancellation(Operation, frozen=True):
+    """The operator cancelled the unanswered picks of `site`."""
+
+    site: str
+
+
 class Erasure(Operation, frozen=True):
     site: str
     assignment_id: str

@@ -198,5 +198,6 @@ def finish_history(testbed: Testbed) -> None:
         with ThreadPoolExecutor(4) as executor:
             list(executor.map(site.upload_batch, batch_ids))
         site.read_privacy(is_final=True)
+        site.read_weights()
         testbed.collector.read_site_store(name)
         testbed.record_replies(name)

@@ -120,6 +120,10 @@ class SiteWorkload:
         epsilon = report["epsilon_spent"]
         self._record(events.PrivacyRead(start_time, end_time, self.name, epsilon, is_final))
 
+    def read_weights(self) -> None:
+        for item in self.clients.call(Client.list_labels)[2]:
+            self._record(events.StatedWeight(self.name, item["assignment_id"], item["weight"]))
+
     def upload_batch(self, batch_id: int) -> None:
         content = create_upload(parse_site_index(self.name), batch_id)
         self.upload_end_times[batch_id] = math.inf
@@ -202,6 +206,7 @@ class SiteWorkload:
         start_time, end_time, item = self.clients.call(
             lambda site: site.save_label(assignment_id, name, replace=replace), expert_index
         )
+        self._record(events.StatedWeight(self.name, assignment_id, item["weight"]))
         # A repeated answer is accepted after a correction too, and returns the corrected class.
         is_unchanged = str(item["label"]).startswith(str(name))
         if is_unchanged or assignment_id not in self.label_changes.changed_ids:

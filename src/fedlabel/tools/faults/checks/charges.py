@@ -31,9 +31,10 @@ class UnitCharges:
         self._state = SiteState()
         for generation in evidence.sites[name].generations:
             self._add_generation(generation)
-        entry_count = evidence.sites[name].count_entries()
+        due_counts = (item.entry.index + 1 for item in evidence.list_received(name))
+        entry_count = max([evidence.sites[name].count_entries(), *due_counts])
         for item in evidence.list_draws(name):
-            # A site that never learns of the commit never shows the slots to an expert.
+            # A site that is away from before the commit to the end sends no sum over these units.
             if item.draw.is_padded and item.step.entry.index < entry_count:
                 self._add_draw(item.draw)
 

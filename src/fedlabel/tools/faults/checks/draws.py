@@ -9,10 +9,14 @@ from fedlabel.services.site.labels.events import format_assignment_id
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.tools.faults.evidence import CommittedDraw, Evidence, index_weights
 from fedlabel.tools.faults.history import (
+    Cancellation,
     Claim,
     Event,
     LabelSave,
+    RoundRead,
+    SiteRestore,
     SkippedImport,
+    StatedWeight,
     list_erased_assignments,
     list_losable_ids,
     select_events,
@@ -33,6 +37,8 @@ def check_draws(evidence: Evidence, history: Sequence[Event]) -> Iterator[str]:
         for item in draws:
             yield from _check_slots(name, item)
         yield from _check_assignments(evidence, name, history)
+        yield from _check_stated_weights(evidence, name, history)
+        yield from _check_imported_slots(evidence, name, history)
         padded = (draw for draw in site.list_stored_draws() if draw.is_padded)
         padded_ids = {key for draw in padded for key in index_weights(draw)}
         for skip in select_events(history, SkippedImport):
@@ -51,6 +57,38 @@ def _check_slots(name: str, item: CommittedDraw) -> Iterator[str]:
         yield f"{prefix} does not have one slot for each unit with a weight"
     if weights := set(draw.weights.tolist()) - {0, plan.filler_weight, FULL_WEIGHT}:
         yield f"{prefix} has the unplanned weights {sorted(weights)}"
+
+
+def _check_stated_weights(evidence: Evidence, name: str, history: Sequence[Event]) -> Iterator[str]:
+    """`TrainingReplay` recomputes the sums with the same weights."""
+    weights = evidence.index_weights(name)
+    for item in select_events(history, StatedWeight):
+        expected = weights.get(item.assignment_id, FULL_WEIGHT) / FULL_WEIGHT
+        if item.site == name and item.weight != expected:
+            yield (
+                f"{name} told a client that {item.assignment_id} has the weight {item.weight}, "
+                f"but it trains with {expected}"
+            )
+
+
+def _check_imported_slots(evidence: Evidence, name: str, history: Sequence[Event]) -> Iterator[str]:
+    """An import skips an unclaimed unit of a padded draw, unless its pick was cancelled."""
+    cancellations = (item for item in history if isinstance(item, Cancellation | SiteRestore))
+    cancel_times = [item.end_time for item in cancellations if item.site == name]
+    reads = select_events(history, RoundRead)
+    imported_ids = {
+        item.assignment_id
+        for item in evidence.sites[name].list_all_assignments()
+        if item.round_index is not None and item.label is not None and item.claimed_at is None
+    }
+    for item in (item for item in evidence.list_draws(name) if item.draw.is_padded):
+        round_index = item.step.round_index
+        # The draw follows the first read of the previous round.
+        start_times = (read.start_time for read in reads if read.round_index == round_index - 1)
+        start_time = min(start_times, default=0.0)
+        if not any(time >= start_time for time in cancel_times):
+            for key in imported_ids.intersection(index_weights(item.draw)):
+                yield f"an import at {name} took the unclaimed slot of {key} in round {round_index}"
 
 
 def _check_assignments(evidence: Evidence, name: str, history: Sequence[Event]) -> Iterator[str]:

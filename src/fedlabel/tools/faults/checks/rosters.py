@@ -19,21 +19,38 @@ _MIN_UNIQUE_LENGTH = 4
 
 
 def check_rosters(evidence: Evidence, changes: Sequence[RosterChange]) -> Iterator[str]:
-    """A round has the sites of an installed file, and any that await their last training round."""
+    """The rounds use the installed files in their order, and end with the last one.
+
+    While a site awaits its last training round, a round may keep the previous roster instead.
+    """
     changes = changes or [RosterChange(tuple(evidence.sites))]
     rosters = [set(change.sites) for change in changes]
-    for step in evidence.transitions:
-        names, leaving = set(step.site_names), set(step.after.leaving_sites)
-        previous, absent = step.before.federation, set(step.absent_sites)
-        is_unchanged = previous is not None and names == set(previous.site_names) - absent
-        if not (is_unchanged or _is_installed(names - leaving, absent, rosters)):
-            yield f"round {step.round_index} has a roster that no operator installed"
-        if absent:
+    openings = [step for step in evidence.transitions if step.entry.opening]
+    for step in openings:
+        if not _is_kept_for_leaving_sites(step, rosters):
+            indexes = [index for index, roster in enumerate(rosters) if _has_roster(step, roster)]
+            if not indexes:
+                yield f"round {step.round_index} has a roster that no operator installed last"
+            elif step is openings[-1] and indexes[-1] < len(rosters) - 1:
+                yield f"the last round, {step.round_index}, ignores the last installed roster"
+            rosters = rosters[min(indexes, default=0) :]
+        if step.absent_sites:
             yield from _check_omissions(step, changes)
 
 
-def _is_installed(names: set[str], absent: set[str], rosters: Sequence[set[str]]) -> bool:
-    return any(names <= roster <= names | absent for roster in rosters)
+def _is_kept_for_leaving_sites(step: Transition, rosters: Sequence[set[str]]) -> bool:
+    previous, leaving = step.before.federation, set(step.after.leaving_sites)
+    return (
+        previous is not None
+        and set(step.site_names) == set(previous.site_names) - set(step.absent_sites)
+        and bool(leaving)
+        and any(map(leaving.isdisjoint, rosters))
+    )
+
+
+def _has_roster(step: Transition, roster: set[str]) -> bool:
+    names = set(step.site_names) - set(step.after.leaving_sites)
+    return names <= roster <= names.union(step.absent_sites)
 
 
 def _check_omissions(step: Transition, changes: Sequence[RosterChange]) -> Iterator[str]:

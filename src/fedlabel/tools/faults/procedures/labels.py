@@ -4,7 +4,7 @@ import contextlib
 import time
 from functools import partial
 
-from fedlabel.tools.faults.history import Erasure
+from fedlabel.tools.faults.history import Cancellation, Erasure
 from fedlabel.tools.faults.layout import list_configs
 from fedlabel.tools.faults.procedures.commands import FEDERATION, Operator
 
@@ -32,8 +32,9 @@ def cancel_picks(operator: Operator) -> str:
     with operator.reserve_site(FEDERATION) as name, testbed.allow_refusals(name):
         site = testbed.workload.sites[name]
         testbed.wait_for_frame(name, time.time())
-        site.are_claims_paused = True
+        site.are_claims_paused, start_time = True, time.time()
         operator.run_command(name, "queue cancel", "--confirm")
+        testbed.history.append_event(Cancellation(start_time, time.time(), name))
         site.are_claims_paused = False
     return name
 

@@ -20,7 +20,13 @@ from fedlabel.services.site.queue.picks import cancel_unanswered_picks
 from fedlabel.storage.store.interface import iterate_items
 from fedlabel.storage.store.memory import MemoryStore
 from fedlabel.tools.faults.evidence import Evidence, SiteEvidence
-from fedlabel.tools.faults.history import PrivacyRead, RefusalPeriod, RosterChange, SiteRestore
+from fedlabel.tools.faults.history import (
+    Cancellation,
+    PrivacyRead,
+    RefusalPeriod,
+    RosterChange,
+    SiteRestore,
+)
 from fedlabel.tools.faults.schedules.imports import import_pool_frames
 from fedlabel.tools.faults.schedules.nodes import SimulatedNodes
 from fedlabel.tools.faults.schedules.outages import Outages
@@ -63,7 +69,8 @@ class Operator:
                 await import_pool_frames(self._nodes, site_name, self._random, round_task)
         elif operation == "cancel":
             with self._allow_refusals(site_name):
-                await self._nodes.call_until_answered(site_name, cancel_unanswered_picks)
+                times, _ = await self._nodes.call_until_answered(site_name, cancel_unanswered_picks)
+            self._nodes.history.append(Cancellation(*times, site_name))
         elif operation == "absence":
             self._start_absence(site_name)
         elif operation == "skew":
