@@ -104,3 +104,15 @@ The fit is not urgent, so its step should follow the draw, or have a round of it
   At 100 sites the first round has 12 sample sums of 2 s and 12 verifications of 0.7 s.
 - A further label sum waits 1.2 s in case a site has imported 50,000 labels. The first sum's noisy count bounds that publicly. Using it could halve the daily round, and needs a review.
 - Verification is the only exchange whose time is mostly sending: 0.36 s for a megabyte to each of three sites.
+
+## 1,000 nodes and a billion frames
+
+### Questions for lent machines
+
+Written before the cluster was started. A billion frames with two replicas need over 250 GB of disk and memory, which the development machine does not have.
+
+1. Do 100 sites on 1,017 nodes keep the five promises while experts and cameras are active, hosts are lost, and the network is partitioned?
+2. Does a pool that is twenty times as large change the round's time, and where does that time go?
+3. What breaks first with slower links, packet loss, and more absent sites?
+
+The smallest cluster has 50 hosts of 4 cores, which is 20 nodes and 20M frames with their replicas for each, and the coordinator's host.

@@ -63,11 +63,12 @@ def network(tmp_path_factory):
     options += ["--client-secret-file", directory / "secret.txt"]
     options += ["--provider-ca-file", authority.root_file, "--directory", cluster.directory]
     with contextlib.ExitStack() as cleanup:
+        # This can download nginx, so it precedes the proxy variables.
+        cleanup.enter_context(company.run_nginx(directory, forward_port, servers))
         password = quote(company.PROXY_PASSWORD, safe="")
         environment = cleanup.enter_context(pytest.MonkeyPatch.context())
         environment.setenv("https_proxy", f"http://site:{password}@127.0.0.1:{forward_port}")
         environment.setenv("no_proxy", "localhost,127.0.0.1")
-        cleanup.enter_context(company.run_nginx(directory, forward_port, servers))
         cleanup.callback(provider.stop)
         provider.start()
         cleanup.enter_context(cluster)
