@@ -56,7 +56,7 @@ class ClassMeansLearner:
             rho = self._settings.statistics_rho / LIFETIME_ROUND_COUNT
             queries.append(HistogramQuery("pool", rho, np.full((1, 1), -1, np.float32)))
         if context.query_index == 0 and context.is_training_round:
-            rho, length = self._settings.training_rho + self._settings.tail_rho, state["sums"].size
+            rho, length = self._settings.training_rho, state["sums"].size
             first_version = max(context.version + 1 - RETAINED_VERSION_COUNT, 0)
             queries.append(LabelQuery("means", rho, length, first_version, LABEL_SHARE))
         return queries

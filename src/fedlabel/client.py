@@ -178,11 +178,11 @@ class Client:
         return self._call("GET", "/v1/queue")
 
     def preview_cancellation(self) -> JsonObject:
-        """Return the open batch, its number of unclaimed picks, and what cancelling exposes."""
+        """Return the open batch, its number of unanswered picks, and what cancelling exposes."""
         return self._call("GET", "/v1/queue/cancellation")
 
     def cancel_picks(self, first_round_index: int) -> JsonObject:
-        """Permanently cancel the unclaimed picks of the batch that `first_round_index` opened."""
+        """Permanently cancel the unanswered picks of the batch that `first_round_index` opened."""
         return self._call(
             "POST", "/v1/queue/cancellation", {"first_round_index": first_round_index}
         )

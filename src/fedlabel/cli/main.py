@@ -41,7 +41,7 @@ COMMANDS = {
     "operator": ("accounts:operator", "Add, remove or list operators."),
     "predict": ("inference:predict", "Classify frame files or images."),
     "quality": ("quality:quality", "Show how good each model version is at a site."),
-    "queue": ("queue:queue", "List a site's open frames, or cancel its unanswered picks."),
+    "queue": ("queue:queue", "List, add to or cancel the frames that await a site's experts."),
     "restore": ("backup:restore", "Replace a site's data with a backup."),
     "resume-uploads": ("backup:resume", "Accept uploads again after a restore."),
     "rounds": ("rounds:rounds", "Start, list, abort, pause or resume rounds."),

@@ -1,4 +1,4 @@
-"""Replays a log of release 0.1.0 into the types of format 3. docs/upgrading.md has the argument."""
+"""Replays a log of release 0.1.0 into the types of format 3. See journal/migration-privacy.md."""
 
 import numpy as np
 from msgspec.structs import replace

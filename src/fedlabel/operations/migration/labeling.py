@@ -1,4 +1,4 @@
-"""Gives an old queue its slots, and old picks their weights. docs/upgrading.md has the argument."""
+"""Gives an old queue its slots, and old picks their weights. See journal/migration-privacy.md."""
 
 import math
 import time

@@ -1,4 +1,4 @@
-"""Moves a ledger from the budgets of formats 2 and 3 to the current ones. See docs/upgrading.md."""
+"""Moves a ledger of format 2 or 3 to the current budgets. See journal/migration-privacy.md."""
 
 import functools
 import math

@@ -1,4 +1,4 @@
-"""Converts the replayed states of all old formats. docs/upgrading.md has the argument."""
+"""Converts the replayed states of all old formats. See journal/migration-privacy.md."""
 
 from typing import Any
 

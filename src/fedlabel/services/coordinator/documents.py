@@ -59,7 +59,7 @@ def describe_round(summary: RoundSummary) -> Round:
 
 
 class Budget(msgspec.Struct, frozen=True):
-    """`upper_bound` is the day's assignment count plus non-negative noise."""
+    """`upper_bound` is the public bound on the day's assignments."""
 
     day: date | None
     upper_bound: int
