@@ -107,3 +107,7 @@ F1 on the site's whole pool as a share of the best single threshold's, on the ru
 
 A threshold for every class is best, but programs that apply the exported `threshold` themselves would then always differ from `predict`. With the test, 11% of the
 fits have any exception. The gain is in the case of a new camera: in `tests/model/test_evidence.py`, its false alarms fall from over 50% to under 5%, and both classes keep 90% recall.
+
+## The price of a high recall
+
+Before the index, `--recall 0.9` had a precision of 0.42 on the solar cells, 0.05 on `fashion` and 0.03 on `heating`, with simulated experts (`benchmarks.lifecycle.alarms`).

@@ -50,3 +50,16 @@ ONNX Runtime's dynamic quantization of the matrix products, with a scale for eac
 
 The manual offers the last column. ONNX Runtime recommends it for CPUs without VNNI, where products with full 8-bit weights can saturate, so one hash would give other features at some sites.
 No second CPU type was measured. It is not the default, because the loss is small but real, and the float file needs only 3 cores for a site. It is a library call, so there is no command.
+
+## Quality before slots
+
+`benchmarks.storage.images --threads 2` on three sites, with simulated experts and no imported labels, one run each on a busy 8-core machine. These runs precede slots and the index.
+
+| Images | Options | Images a core second | Units | Labels | Held-out AP (chance) |
+|---|---|---|---|---|---|
+| Solar cells of `elpv-dataset` | `--elpv DIRECTORY` | 6.5 | 1,968 | 481 | 0.81 (0.34) |
+| Rendered 16-bit thermal images | `--packs 200 --rounds 6` | 6.5 | 600 | 231 | Cold cell 1.00 (0.17), hot spot 1.00 (0.23) |
+
+Logistic regression without privacy reached 0.90 on 532 labels of the solar cells.
+
+On 31 real FLIR files, 18 were within 0.1 °C of ExifTool with Thermimage's formula at every pixel, and all within 0.56 °C. That formula assumes more absorption by the air than FLIR Tools does.

@@ -84,3 +84,18 @@ A key for each draw would need its own merge in a restore, and its own rewrite i
 
 The model of a site's labels alone memorizes them, so three folds each score the packs of another. With 6,000 labels and 600,000 frames of 384 features, an estimate
 takes 3 CPU seconds without it and 34 with it, so it is fitted only on request.
+
+## Coverage of the final intervals
+
+`python -m benchmarks.lifecycle.estimates` checks the intervals with simulated experts. These are 18 runs of 14 scenarios, with all three staffing profiles and
+up to 10% wrong labels, at every third site after 2, 5 and 12 days:
+
+| Figure | Covers the pool's truth | Covers that of packs never uploaded | Has an estimate | Median bounds (truth) |
+|---|--:|--:|--:|--:|
+| False alarms | 99% | 91% | 65% | 0.2 to 5.5 (2.7) |
+| A class's found defects | 100% | 91% | 34% | 0.3 to 3.2 (1.8) |
+| A class's recall | 99% | 98% | 16% | 0.02 to 1 (0.63) |
+
+No unlearned class got an estimate or a lower bound above 0.06.
+
+These runs precede the default index.
