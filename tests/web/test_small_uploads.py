@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import socket
 import ssl
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -85,24 +86,37 @@ def test_erasure_removes_ids_and_features_from_the_logs(site):
     assert site.client.upload_frames(encode_pack(1))["duplicate_count"] == ROW_COUNT
 
 
-async def test_excess_handshakes_are_refused_only_while_they_arrive_together(
-    stopped_cluster, monkeypatch
-):
+@pytest.fixture
+async def open_connections(stopped_cluster, monkeypatch):
+    """Its function returns the number of concurrent handshakes that a slow server completes."""
     monkeypatch.setattr(connection_queue, "MAX_WAIT_SECONDS", 0)
     config = stopped_cluster.configs[stopped_cluster.find_nodes(Role.SITE_SERVER)[0]]
-    server_context = create_api_server_context(config.tls)
+    address, server_context = config.listen_address, create_api_server_context(config.tls)
     client_context = ssl.create_default_context(cafile=stopped_cluster.ca_file)
 
-    async def connect(address):
+    async def complete_handshake(connection):
+        options = {"ssl": client_context, "server_hostname": address.host}
         try:
-            _, writer = await asyncio.open_connection(*address, ssl=client_context)
+            _, writer = await asyncio.open_connection(sock=connection, **options)
         except OSError:
             return False
         writer.transport.abort()
         return True
 
-    address = config.listen_address.host, config.listen_address.port
-    async with serve_https(web.Application(), config.listen_address, server_context, True):
-        accepted_count = sum(await asyncio.gather(*map(connect, [address] * 50)))
-        assert connection_queue.MIN_QUEUE_LENGTH <= accepted_count < 50
-        assert all([await connect(address) for _ in range(5)])
+    async def count_handshakes(count):
+        # These calls block the server's event loop, so it accepts all connections at once.
+        connections = [socket.create_connection((address.host, address.port)) for _ in range(count)]
+        return sum(await asyncio.gather(*map(complete_handshake, connections)))
+
+    async with serve_https(web.Application(), address, server_context, True):
+        yield count_handshakes
+
+
+async def test_slow_server_resets_no_connection_of_a_burst(open_connections):
+    assert await open_connections(120) == 120
+
+
+async def test_excess_handshakes_are_refused_only_during_an_overload(open_connections, monkeypatch):
+    monkeypatch.setattr(connection_queue, "MAX_BURST_LENGTH", 40)
+    assert connection_queue.MIN_QUEUE_LENGTH <= await open_connections(50) < 50
+    assert await open_connections(40) == 40

@@ -1,4 +1,4 @@
-"""Accepts all waiting connections, and closes those that a busy event loop cannot serve soon.
+"""Accepts all waiting connections, and under overload closes those that it cannot serve soon.
 
 libuv accepts one connection in each iteration of the loop. Under overload, the others would wait in
 the kernel's queue, and beyond it for retransmissions. See journal/small-uploads.md.
@@ -13,9 +13,15 @@ import ssl
 import time
 from collections.abc import AsyncIterator, Callable
 
+MAX_BURST_LENGTH = 512
+"""A longer queue starts an overload, which ends when the queue is empty.
+
+A shorter one is served whole, however slow the host is, as when all clients return after a restart.
+"""
 MAX_WAIT_SECONDS = 0.3
+"""During an overload, a connection that has waited longer is closed."""
 MIN_QUEUE_LENGTH = 16
-"""This many connections may wait for longer, as after one slow iteration of the loop."""
+"""This many connections may still wait for longer, as after one slow iteration of the loop."""
 _BACKLOG = 4096
 _RETRY_SECONDS = 0.1
 
@@ -44,19 +50,24 @@ class _ConnectionQueue:
 
     async def start_handshakes(self, tasks: asyncio.TaskGroup) -> None:
         """Start one in each iteration of the loop, because it takes milliseconds of CPU time."""
-        waiting = self._waiting
+        waiting, is_overloaded = self._waiting, False
         try:
             while await self._has_connections.wait():
-                min_time = time.monotonic() - MAX_WAIT_SECONDS
-                while len(waiting) > MIN_QUEUE_LENGTH and waiting[0][0] < min_time:
-                    waiting.popleft()[1].close()
+                if is_overloaded := is_overloaded or len(waiting) > MAX_BURST_LENGTH:
+                    self._close_old_connections()
                 tasks.create_task(self._serve_connection(waiting.popleft()[1]))
                 if not waiting:
                     self._has_connections.clear()
+                    is_overloaded = False
                 await asyncio.sleep(0)
         finally:
             for _, connection in waiting:
                 connection.close()
+
+    def _close_old_connections(self) -> None:
+        min_time = time.monotonic() - MAX_WAIT_SECONDS
+        while len(self._waiting) > MIN_QUEUE_LENGTH and self._waiting[0][0] < min_time:
+            self._waiting.popleft()[1].close()
 
     def _add_connection(self, connection: socket.socket) -> None:
         self._waiting.append((time.monotonic(), connection))
