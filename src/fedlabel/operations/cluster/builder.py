@@ -1,6 +1,6 @@
 """Writes the directory of a local cluster: one organization directory for each party."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -47,13 +47,15 @@ def _create_member(site: SiteSpec, masking_key: str, ca_certificate: str) -> Mem
 
 
 class ClusterBuilder:
-    def __init__(self, directory: Path, spec: ClusterSpec) -> None:
+    def __init__(
+        self, directory: Path, spec: ClusterSpec, ports: Iterator[int] | None = None
+    ) -> None:
         # Placeholder keys allow validation of `spec` before the first file is written.
         members = [_create_member(site, site.name, "") for site in spec.sites]
         validate_settings(_create_federation(spec, members))
         self._directory = directory.resolve()
         self._spec = spec
-        self._ports = allocate_ports()
+        self._ports = ports or allocate_ports()
         self._organizations: list[Organization] = []
 
     def _add_local_settings(self, config: NodeConfig) -> NodeConfig:
