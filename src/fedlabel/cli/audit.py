@@ -159,11 +159,13 @@ def run_removal_audit(
     default="uploads",
     help="What the busy site does beside its uploads.",
 )
+@click.option("--index", "has_index", is_flag=True, help="Also fit the private index.")
 def run_timing_audit(
-    trials: int, seed: int, cluster_count: int, activity: Activity, **delays: Any
+    trials: int, seed: int, cluster_count: int, activity: Activity, has_index: bool, **delays: Any
 ) -> None:
     """Guess the same from reply times, on a temporary local cluster. Chance is 50%."""
-    accuracies = audit_timing(trials, seed, TimingSettings(**delays), cluster_count, activity)
+    timing = TimingSettings(**delays)
+    accuracies = audit_timing(trials, seed, timing, cluster_count, activity, has_index)
     print_result(accuracies, format_table(list(accuracies.items())))
 
 

@@ -21,6 +21,8 @@ from tqdm import trange
 
 from fedlabel.client import Client
 from fedlabel.core.federation import SECONDS_PER_DAY, TimingSettings
+from fedlabel.learning.hyperparameters import Hyperparameters
+from fedlabel.learning.index.fitting import MIN_FIT_COUNT
 from fedlabel.operations.cluster.local import LocalCluster
 from fedlabel.operations.cluster.spec import ClusterSpec, SiteSpec
 from fedlabel.services.site.api.imports import MAX_LABEL_FILE_ROW_COUNT
@@ -55,14 +57,17 @@ def audit_timing(
     timing: TimingSettings,
     cluster_count: int = 1,
     activity: Activity = "uploads",
+    has_index: bool = False,
 ) -> dict[str, Accuracy]:
     """Run one round for each trial, on temporary clusters of three sites.
 
+    With `has_index`, about the first 24 rounds of each cluster also fit the private index.
     Returns the accuracy from "all" reply times, and from those of each kind of step alone.
     """
     # Imported labels stay in the sums for many rounds, so each import needs a new cluster.
     run_count = trial_count if activity == "import" else cluster_count
-    measure = functools.partial(_measure_trials, -(-trial_count // run_count), timing, activity)
+    run_length = -(-trial_count // run_count)
+    measure = functools.partial(_measure_trials, run_length, timing, activity, has_index)
     results = run_trials(measure, range(seed, seed + run_count), cluster_count)
     features, secrets = map(np.concatenate, zip(*results, strict=True))
     views = dict(zip(_STEP_KINDS, features.swapaxes(0, 1), strict=True))
@@ -71,12 +76,15 @@ def audit_timing(
 
 
 def _measure_trials(
-    trial_count: int, timing: TimingSettings, activity: Activity, seed: int
+    trial_count: int, timing: TimingSettings, activity: Activity, has_index: bool, seed: int
 ) -> tuple[np.ndarray, np.ndarray]:
     """Return `[trial, step kind, feature]` values, and whether `site_1` was the busy site."""
     sites = [SiteSpec(f"site_{index}", 2, 20, create_calendar(20)) for index in range(3)]
     timing = replace(timing, round_seconds=SECONDS_PER_DAY)
     overrides = {"timing": timing, "daily_label_budget": _LABELS_PER_TRIAL}
+    if has_index:
+        overrides["learner_options"] = {"on_call_test_share": Hyperparameters().region_test_share}
+    pool_size = MIN_FIT_COUNT if has_index else _FIRST_POOL_SIZE
     spec = ClusterSpec(CLASSES, FEATURE_COUNT, sites, overrides, record_transcript=True)
     generator = np.random.default_rng(seed)
     # The first round is not staged. A trial's labels are trained on in the round after it.
@@ -85,7 +93,7 @@ def _measure_trials(
         cluster = LocalCluster.create(Path(directory), spec)
         cluster.set_clock(ClockSetting(MIDNIGHT - SECONDS_PER_DAY // 2))
         with cluster:
-            _run_rounds(cluster, site_indexes, activity, generator)
+            _run_rounds(cluster, site_indexes, activity, pool_size, generator)
         paths = [config.transcript_file for config in cluster.configs.values()]
         transcripts = [path.read_bytes() for path in paths if path and path.exists()]
     events = list(map(json.loads, b"".join(transcripts).splitlines()))
@@ -115,6 +123,7 @@ def _run_rounds(
     cluster: LocalCluster,
     site_indexes: np.ndarray,
     activity: Activity,
+    pool_size: int,
     generator: np.random.Generator,
 ) -> None:
     with ExitStack() as stack:
@@ -122,9 +131,7 @@ def _run_rounds(
         operators = [stack.enter_context(cluster.create_site_client(name)) for name in _SUSPECTS]
         executor = stack.enter_context(ThreadPoolExecutor(2))
         for operator in operators:
-            operator.upload_frames(
-                draw_ordinary_frames(_FIRST_POOL_SIZE, generator).encode_parquet()
-            )
+            operator.upload_frames(draw_ordinary_frames(pool_size, generator).encode_parquet())
         for index in trange(len(site_indexes), disable=None):
             operator = operators[site_indexes[index]]
             defects = draw_frames(np.full(_DEFECTS_PER_TRIAL, RARE_DEFECT), generator)
