@@ -110,6 +110,27 @@ def test_unlabeled_frames_of_a_common_missed_class_do_not_outweigh_its_labels():
     assert np.mean(predictions[labels == 0] == 3) < 0.005
 
 
+@pytest.mark.parametrize(
+    ("slope", "bias", "label_count", "wrong_count"),
+    [(30, -7, 0, 0), (30, -7, 3, 1), (5, -8, 3, 0), (5, -8, 5, 0)],
+)
+def test_site_model_with_few_labels_finds_a_clear_defect(slope, bias, label_count, wrong_count):
+    """The shared model finds the defect and has false alarms, or else it misses the defect."""
+    shared, probabilities = create_shared_model(), []
+    shared.weights[0, 0], shared.biases[0] = slope, bias
+    labels = np.repeat([1, 0], [label_count, wrong_count + 80])
+    truth = np.repeat([1, 0, 1], [label_count + wrong_count, 80 + 2850, 150])
+    probes = 6 * np.eye(2, FEATURE_COUNT, -1, np.float32)
+    for seed in range(5):
+        features = np.random.default_rng(seed).standard_normal((len(truth), FEATURE_COUNT), "f4")
+        features[:, 0] += 6 * truth
+        features[:, 3:] = 0
+        labeled, pool_sample = np.vsplit(features, [len(labels)])
+        model = fit_site_model(shared, labeled, labels, pool_sample)
+        probabilities.append(predict_probabilities(model, probes))
+    assert np.argmax(probabilities, axis=2).tolist() == [[0, 1]] * 5
+
+
 @pytest.mark.parametrize("normal_count", [0, 30])
 def test_class_that_the_features_do_not_separate_causes_no_false_alarms(normal_count):
     labels = np.repeat([3, 0], [30, normal_count])

@@ -41,6 +41,11 @@ _MIN_CLUSTER_LABEL_COUNT = 5
 _MAX_SHIFT_P_VALUE = 0.02
 _SHIFT_DEVIATION = 4.0
 """Of a slope along the mean of a class with few labels, for each standard deviation of the pool."""
+_MIN_CLASS_WEIGHT = 20
+"""Pseudo-labels complete the labels of a class to this total weight."""
+_MIN_ALARM_PROBABILITY = 0.5
+_POOL_WEIGHT_RATIO = 0.3
+"""In the preliminary pass, of the whole pool sample to the labels of the smallest class."""
 
 
 def _fit_embedding(sample: np.ndarray) -> Embedding:
@@ -85,15 +90,20 @@ def _list_clustered_classes(
 def _list_shifted_classes(
     embedded: np.ndarray, landmark_rows: np.ndarray, labels: np.ndarray
 ) -> list[int]:
-    """Return the defect classes whose landmarks lie beyond the pool in the others' direction."""
+    """Return the defect classes whose landmarks lie beyond normal rows in the others' direction.
+
+    The pool also holds the class's own frames, so the normal labels are a second reference.
+    """
     classes, pool = list[int](), embedded[len(labels) :]
     for label in np.unique(labels[labels > 0]) if len(pool) else ():
         rows = embedded[landmark_rows[labels[landmark_rows] == label]]
         shifts = rows - pool.mean(axis=0)
         directions = shifts.sum(axis=0) - shifts
-        counts = np.sum(pool @ directions.T >= np.sum(rows * directions, axis=1), axis=0)
+        statistic, projections = 0.0, np.sum(rows * directions, axis=1)
+        for reference in pool, embedded[np.flatnonzero(labels == 0)]:
+            counts = np.sum(reference @ directions.T >= projections, axis=0)
+            statistic = max(statistic, -np.log((counts + 1) / (len(reference) + 1)).sum())
         # Fisher's method. Each pair of landmarks enters two ranks, so half as many are independent.
-        statistic = -np.log((counts + 1) / (len(pool) + 1)).sum()
         if scipy.special.chdtrc(len(rows), statistic) < _MAX_SHIFT_P_VALUE:
             classes.append(int(label))
     return classes
@@ -125,11 +135,36 @@ def _list_allowed_classes(probabilities: np.ndarray, labels: np.ndarray) -> np.n
     return np.asarray(is_allowed)
 
 
+def _compute_pseudo_weights(probabilities: np.ndarray, labels: np.ndarray) -> np.ndarray:
+    """Return the weight with which each row also counts as a defect of any class.
+
+    Normal rows only lower the logit of a class, and could erase one that has few `labels`. So the
+    likelier half of its alarms in the pool supports it, less so if labels contradict such alarms.
+    """
+    weights = np.zeros(len(probabilities), np.float32)
+    for label in range(1, probabilities.shape[1]):
+        labeled, pool = np.split(probabilities[:, label], [len(labels)])
+        if len(alarms := pool[pool > _MIN_ALARM_PROBABILITY]):
+            limit = np.median(alarms)
+            is_confirmed, rows = labels[labeled >= limit] == label, np.flatnonzero(pool >= limit)
+            precision = (is_confirmed.sum() + 1) / (len(is_confirmed) + 1)
+            total_weight = precision * (_MIN_CLASS_WEIGHT - np.sum(labels == label))
+            weights[len(labels) + rows] = np.clip(total_weight / len(rows), 0, 1)
+    return weights
+
+
 def _fit_weights(
-    columns: np.ndarray, offsets: np.ndarray, is_allowed: np.ndarray, row_weights: np.ndarray
+    columns: np.ndarray,
+    offsets: np.ndarray,
+    is_allowed: np.ndarray,
+    row_weights: np.ndarray,
+    pseudo_weights: np.ndarray,
 ) -> np.ndarray:
     """Return the likeliest standard normal weights of `columns`, which add to the log odds."""
-    class_count = is_allowed.shape[1]
+    class_count, rows = is_allowed.shape[1], np.flatnonzero(pseudo_weights)
+    columns, offsets = np.vstack([columns, columns[rows]]), np.vstack([offsets, offsets[rows]])
+    is_allowed = np.vstack([is_allowed, np.tile(np.arange(class_count) > 0, (len(rows), 1))])
+    row_weights = np.vstack([row_weights, pseudo_weights[rows, None]])
     label_likelihoods = is_allowed + np.float32(_LABEL_ERROR_RATE / class_count)
 
     def compute_loss_and_gradient(vector: np.ndarray) -> tuple[float, np.ndarray]:
@@ -186,18 +221,21 @@ def fit_site_model(
     row_weights = np.ones((len(rows), 1), np.float32)
     is_separated = np.zeros(probabilities.shape, np.bool_)
     classes = _list_clustered_classes(similarities, landmark_rows, labels) + shifted_classes
+    pseudo_weights = _compute_pseudo_weights(probabilities, labels)
     if classes:
-        # The unlabeled frames of such a class could outweigh its labels. A preliminary pass, in
-        # which `pool_sample` has at most the total weight of `labels`, finds them.
-        reduced_weights = row_weights.copy()
-        reduced_weights[len(labels) :] = min(len(labels) / len(pool_sample), 1)
+        # The unlabeled frames of such a class could outweigh its labels. A preliminary pass with
+        # a reduced weight of `pool_sample` finds them.
+        reduced_weights, label_count = row_weights.copy(), np.bincount(labels)[classes].min()
+        reduced_weights[len(labels) :] = min(_POOL_WEIGHT_RATIO * label_count / len(pool_sample), 1)
         is_allowed = _list_allowed_classes(probabilities, labels)
-        weights = _fit_weights(columns, offsets, is_allowed, reduced_weights)
-        is_allowed = _list_allowed_classes(compute_softmax(offsets + columns @ weights), labels)
-        is_separated[:, classes] = is_allowed[:, classes]
+        weights = _fit_weights(columns, offsets, is_allowed, reduced_weights, pseudo_weights)
+        preliminary, merged = compute_softmax(offsets + columns @ weights), probabilities.copy()
+        is_separated[:, classes] = _list_allowed_classes(preliminary, labels)[:, classes]
+        merged[:, classes] = preliminary[:, classes]
+        pseudo_weights = _compute_pseudo_weights(merged, labels)
     for _ in range(_PASS_COUNT):
         is_allowed = _list_allowed_classes(probabilities, labels) | is_separated
-        weights = _fit_weights(columns, offsets, is_allowed, row_weights)
+        weights = _fit_weights(columns, offsets, is_allowed, row_weights, pseudo_weights)
         probabilities = compute_softmax(offsets + columns @ weights)
     linear_weights, kernel_weights, (biases,) = np.vsplit(
         weights[:, prior.component_classes - 1], [linear_basis.shape[1], -1]
