@@ -12,7 +12,11 @@ import pytest
 from fedlabel.core import codec
 from fedlabel.errors import ConflictError, InvalidInputError, NotFoundError
 from fedlabel.services.site.erasure import Erasure
-from fedlabel.services.site.evaluation.held_out import read_held_out, remove_held_out_rows
+from fedlabel.services.site.evaluation.held_out import (
+    HELD_OUT_KEY,
+    read_held_out,
+    remove_held_out_rows,
+)
 from fedlabel.services.site.frame_lookup import is_lookup_current, look_up_frames
 from fedlabel.services.site.labels.events import Assignment, format_assignment_id
 from fedlabel.services.site.labels.tombstones import write_tombstones
@@ -461,6 +465,23 @@ def test_group_erased_by_an_earlier_release_does_not_return(running_cluster, cli
     path, features = tmp_path / "rows.csv", create_features(7320, 1)
     write_table(path, features, frame_id=["legacy-0"], label=["normal"])
     assert client.import_labels(path)["imported_count"] == 0
+
+
+@pytest.mark.xfail(
+    strict=True, raises=NotFoundError, reason="LEAK-39: release 0.3.0 kept no hash of replaced rows"
+)
+def test_row_of_a_test_file_that_an_earlier_release_replaced_is_erased(
+    running_cluster, client, tmp_path
+):
+    async def delete_legacy_file():
+        async with open_store(get_server_config(running_cluster)) as store:
+            await store.commit({}, {HELD_OUT_KEY: None})
+
+    path, features = tmp_path / "rows.csv", create_features(7330, 2)
+    client.set_test_file(write_table(path, features[:1], group_id=["replaced"], label=["normal"]))
+    asyncio.run(delete_legacy_file())
+    client.set_test_file(write_table(path, features[1:], group_id=["present"], label=["normal"]))
+    client.start_erasure(group_id="replaced")
 
 
 NO_TOMBSTONES_XFAIL = pytest.mark.xfail(

@@ -1,5 +1,6 @@
 """Batches that are open at the upgrade, suspended sites and checkpoint files."""
 
+import copy
 from statistics import NormalDist
 from unittest import mock
 
@@ -139,6 +140,29 @@ async def test_daily_budget_covers_the_claims_under_both_releases(day_count):
     assert len(picks) > old_count and budget.day == day
     assert sum(item.budget_day == day for item in picks) <= budget.drawn.count
     assert claim_count <= budget.compute_claim_bound({}) <= alliance.federation.daily_label_budget
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="WRONG-107: the other sites keep their allowances"
+)
+async def test_daily_budget_holds_if_one_site_has_claimed_nearly_all_of_it_before_the_upgrade():
+    """Site a adds 3,980 claims to the day's 4, of a budget of 4,000. The others have 75 frames."""
+    stop = copy.deepcopy(STOPS["3-mid_batch"])
+    records = list_old_records(list_items(stop["sites"]["b"]))
+    label = next(item for item in records if item.state == "labeled" and item.claimed_at)
+    for unit in range(1, 3981):
+        assignment_id = format_assignment_id(unit)
+        frame = replace(label.frame, unit=unit, frame_id=f"backlog-{unit}")
+        record = replace(label, assignment_id=assignment_id, frame=frame, first_model_version=1)
+        stop["sites"]["a"]["items"].append(
+            (ARCHIVED_PREFIX + assignment_id, codec.encode(record), 2)
+        )
+    alliance = await upgrade_alliance(stop)
+    day = label.claimed_at // SECONDS_PER_DAY
+    await run_barrier_round(alliance, "abc")
+    picks = await list_assignments(alliance)
+    claim_count = sum((item.claimed_at or 0) // SECONDS_PER_DAY == day for item in picks)
+    assert claim_count <= alliance.federation.daily_label_budget
 
 
 async def test_labels_of_a_cancelled_batch_keep_their_reduced_norms():

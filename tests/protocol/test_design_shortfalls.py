@@ -86,3 +86,13 @@ async def test_round_ends_while_one_of_four_sites_is_unreachable():
     alliance.intercept = None
     await task
     assert done
+
+
+@mark_known_issue("STALL-58: a batch waits for the experts of every required site")
+async def test_sites_get_new_frames_while_the_experts_of_another_are_late():
+    alliance = create_alliance(is_scheduled=True)
+    await alliance.run_next_round()
+    await alliance.finish_queues("ab")
+    for _ in range(3):
+        await alliance.run_next_round()
+    assert any((await alliance.finish_queues("ab")).values())

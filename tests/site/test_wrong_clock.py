@@ -65,3 +65,31 @@ async def test_true_day_keeps_its_budget_if_all_clocks_jump_ahead():
         await alliance.run_next_round()
         label_count += sum(map(len, (await alliance.finish_queues()).values()))
     assert label_count <= 200
+
+
+@pytest.mark.parametrize(
+    "offset_seconds",
+    [
+        0,
+        pytest.param(
+            -3 * 86_400,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="STALL-59: the used allowance remains"
+            ),
+        ),
+    ],
+)
+async def test_experts_get_frames_on_the_day_after_a_used_allowance(offset_seconds):
+    alliance = create_alliance(is_scheduled=True, daily_label_budget=200)
+    for _ in range(4):
+        await alliance.run_next_round()
+        await alliance.finish_queues()
+    for site in alliance.sites.values():
+        site.clock_offset_seconds = offset_seconds
+    labels = []
+    for day_count in 0, 1:
+        await alliance.set_time(alliance.time + day_count * 86_400)
+        for _ in range(2):
+            await alliance.run_next_round()
+            labels += (await alliance.finish_queues()).values()
+    assert any(labels)

@@ -15,7 +15,7 @@ import pytest
 from fedlabel.errors import UnavailableError
 from fedlabel.operations.deployment.processes import get_log_file
 from fedlabel.storage.node.config import Role
-from fedlabel.storage.store.etcd import EtcdStore
+from fedlabel.storage.store.etcd import EtcdStore, open_store
 from fedlabel.storage.store.gateway import open_gateway
 from fedlabel.storage.store_server.admission import OVERRIDE_FILE_NAME
 from fedlabel.storage.store_server.install import ETCD_VARIABLE, find_etcd
@@ -312,6 +312,19 @@ async def test_writes_resume_after_history_has_exceeded_the_quota(members):
         await flush_databases(members)  # The quota applies to their size.
     logs = [get_log_file(config).read_text() for config in members.configs]
     assert "cleared its quota alarm" in "".join(logs)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="STALL-64: pending writes are free")
+async def test_writes_beyond_the_quota_are_refused(tmp_path, monkeypatch):
+    """A periodic flush just before the ninth write would hide the bug, but not in two clusters."""
+    monkeypatch.setenv(QUOTA_VARIABLE, str(quota_bytes := 8 * 2**20))
+    for directory_name in "first", "second":
+        with run_store_members(tmp_path / directory_name) as (cluster, names):
+            async with open_store(cluster.configs[names[0]]) as store:
+                with contextlib.suppress(TimeoutError):
+                    for index in range(1, 10):
+                        await retry_call(store.commit, {}, {f"key/{index}": bytes(1_000_000)})
+                        assert index * 1_000_000 <= quota_bytes
 
 
 async def test_log_position_matches_etcd_and_ignores_a_torn_record(members):
