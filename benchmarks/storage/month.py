@@ -4,7 +4,7 @@
     python -m benchmarks.storage.month site --frames 40000000
 
 `policy` applies the merge policy to the segment sizes of one shard, with a commit for each pack.
-`site` sends the packs to a real site as fast as it accepts them, and reports every sixth day. Its
+`site` sends the packs to a real site as fast as it accepts them, and reports five times. Its
 bytes include the cache of encoded frames. Concurrent packs share a commit there, and start larger.
 """
 
@@ -53,7 +53,7 @@ def simulate_policy(pack_count: int, feature_count: int) -> None:
 
 
 async def upload_month(
-    cluster: LocalCluster, files: Iterator[bytes], pack_count: int, camera_count: int
+    cluster: LocalCluster, files: Iterator[bytes], pack_count: int, camera_count: int, days: int
 ) -> None:
     uploader = Uploader(cluster, cluster.description.get_site(SITE).urls[-1])
     client, worker = cluster.create_site_client(SITE), list_processes(cluster, Role.WORKER, SITE)[0]
@@ -68,7 +68,7 @@ async def upload_month(
             latencies.append(time.monotonic() - start_time)
 
     for index in range(1, REPORT_COUNT + 1):
-        indices, latencies = iter(range(pack_count // REPORT_COUNT)), []
+        indices, latencies = iter(range(pack_count * days // DAY_COUNT // REPORT_COUNT)), []
         start_time = time.monotonic()
         await asyncio.gather(*(run_camera(indices, latencies) for _ in range(camera_count)))
         rate, pool = len(latencies) / (time.monotonic() - start_time), client.get_status()["pool"]
@@ -77,7 +77,7 @@ async def upload_month(
         written_bytes = worker.io_counters().write_bytes - first_bytes
         stored_bytes = pool["byte_count"] - first_pool["byte_count"]
         print_latency(
-            f"day {index * DAY_COUNT // REPORT_COUNT}",
+            f"day {index * days // REPORT_COUNT}",
             latencies,
             uploads_per_second=round(rate),
             segment_count=pool["segment_count"],
@@ -90,6 +90,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("mode", choices=["policy", "site"])
     parser.add_argument("--frames", type=int, default=40_000_000, help="In the whole month.")
+    parser.add_argument("--days", type=int, default=DAY_COUNT, help="For `site`: stop after these.")
     parser.add_argument("--feature-count", type=int, default=64, help="For `policy`.")
     parser.add_argument("--cameras", type=int, default=32, help="For `site`.")
     options = parser.parse_args()
@@ -101,7 +102,7 @@ def main() -> None:
     with open_cluster(create_site_specs(3, 2), timing=timing) as cluster:
         cluster.create_coordinator_client().run_round()
         cluster.kill([name for name, config in cluster.configs.items() if config.site != SITE])
-        uvloop.run(upload_month(cluster, files, pack_count, options.cameras))
+        uvloop.run(upload_month(cluster, files, pack_count, options.cameras, options.days))
 
 
 if __name__ == "__main__":
