@@ -9,8 +9,11 @@ import pytest
 
 from fedlabel.errors import FormatError, NotFoundError, UnavailableError
 from fedlabel.services.worker import segment_log
+from fedlabel.services.worker.manifest import EPOCH_WINDOW
+from fedlabel.services.worker.messages import Assignment, Heartbeat, ReplicaAssignment
 from fedlabel.services.worker.segment_log import get_log_path, parse_log
 from fedlabel.services.worker.server.logged_storage import LoggedStorage
+from fedlabel.services.worker.server.replica import Replica
 from fedlabel.storage.pool.memory import MemoryPool
 from tests.support.cluster import FEATURE_COUNT
 from tests.support.worker_site import create_batch
@@ -182,6 +185,21 @@ def test_old_deleted_records_are_purged_without_a_listing(tmp_path, monkeypatch)
     monkeypatch.setattr(segment_log, "MAX_DEAD_SECONDS", 0.0)
     storage.delete_logged([])
     assert b"frame-1-0" not in get_log_path(tmp_path).read_bytes()
+
+
+@pytest.mark.parametrize("is_committed", [False, True])
+async def test_uncommitted_upload_leaves_the_disk_once_it_is_fenced(tmp_path, is_committed):
+    replica, (kept, deleted) = Replica(tmp_path, None), create_contents(0, 1)
+    replica.storage.append_segments(create_contents(0, 1))
+    for epoch, names in (0, [kept, deleted][: 1 + is_committed]), (EPOCH_WINDOW, [kept]):
+        assert b"frame-1-0" in get_log_path(tmp_path).read_bytes()
+        assignment = Assignment("ab", epoch, [ReplicaAssignment(0, names, [])], ())
+        report = replica.handle_heartbeat(Heartbeat("server", assignment, None))
+        replica.handle_heartbeat(Heartbeat("server", assignment, report.fencing_token))
+        await replica.reconcile_files()
+    assert read_contents(LoggedStorage(tmp_path)) == create_contents(0)
+    # A merged segment's bytes may stay, because an erasure's search purges them.
+    assert (b"frame-1-0" in get_log_path(tmp_path).read_bytes()) == is_committed
 
 
 def test_segments_of_a_deleted_log_are_missing(tmp_path):

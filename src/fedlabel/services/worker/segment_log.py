@@ -10,6 +10,7 @@ skips a torn or corrupt record by searching for the next magic. See journal/smal
 import contextlib
 import errno
 import logging
+import math
 import os
 import struct
 import threading
@@ -173,14 +174,16 @@ class SegmentLog:
                 self._is_entry_synced = True
             self._records = self._records | records
 
-    def delete_segments(self, names: Collection[str]) -> None:
+    def delete_segments(self, names: Collection[str], *, is_purge_due: bool) -> None:
         """Like the deletion of a file, this is not synced. The bytes stay until a purge."""
         with self._lock_file():
             if deleted := self._records.keys() & names:
                 self._records = {
                     name: record for name, record in self._records.items() if name not in deleted
                 }
-                self._dead_since = self._dead_since or time.monotonic()
+                self._dead_since = (
+                    -math.inf if is_purge_due else self._dead_since or time.monotonic()
+                )
                 headers = b"".join(_encode_header(name.encode(), 0) for name in deleted)
                 try:
                     self._append_bytes(headers, is_durable=False)

@@ -64,8 +64,8 @@ class LoggedStorage(SegmentStorage):
                 self.corrupt_count += not self._log.verify_record(name)
         return super().verify(name)
 
-    def delete_logged(self, names: Collection[str]) -> None:
+    def delete_logged(self, names: Collection[str], *, is_purge_due: bool = False) -> None:
         """Delete those of `names` that are in the log, and reclaim its space if that is due."""
         with contextlib.suppress(OSError):  # The next call repeats it.
-            self._log.delete_segments(names)
+            self._log.delete_segments(names, is_purge_due=is_purge_due)
             self._log.purge_records(is_forced=False)

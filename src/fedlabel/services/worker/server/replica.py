@@ -136,7 +136,9 @@ class Replica:
             if name in self._previously_listed or is_fenced(name, assignment.epoch)
         }
         garbage.update(*map(self.storage.list_names, assignment.obsolete_pool_ids))
-        self.storage.delete_logged(garbage)
+        # An upload that arrived after an erasure's last search is never listed.
+        has_uncommitted = not self._previously_listed.issuperset(garbage)
+        self.storage.delete_logged(garbage, is_purge_due=has_uncommitted)
         for name in garbage:
             time.sleep(self.storage.delete(name) / DELETED_BYTES_PER_SECOND)
         uncommitted = unlisted - garbage
