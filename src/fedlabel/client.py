@@ -106,7 +106,12 @@ class Client:
         path = f"/v1/frames?{urlencode(parameters)}"
         reply = _parse_object(
             self._upload_transport.send(
-                "POST", path, body, body.processing_seconds, may_overwrite=False
+                "POST",
+                path,
+                body,
+                body.processing_seconds,
+                may_overwrite=False,
+                queue_seconds=body.queue_seconds,
             )
         )
         if "accepted_count" not in reply:

@@ -4,10 +4,11 @@ import asyncio
 from types import SimpleNamespace
 
 import pytest
+from aiohttp.test_utils import make_mocked_request
 
 from fedlabel.errors import NotFoundError, UnavailableError
 from fedlabel.services.site.image_sources import resolve_image
-from fedlabel.services.web import accounts, concurrency
+from fedlabel.services.web import accounts, bodies, concurrency
 from fedlabel.services.web.problems import RateLimitError, UnauthorizedError
 from fedlabel.storage.node.config import hash_token
 from fedlabel.storage.store.memory import MemoryStore
@@ -106,3 +107,11 @@ async def test_bulk_work_waits_for_requests_until_its_timeout():
         await gate.wait_until_idle(0.01)
         assert not waiter.done()
     await asyncio.wait_for(waiter, 5)
+
+
+async def test_upload_is_refused_after_its_time_in_the_queue(tmp_path, monkeypatch):
+    monkeypatch.setattr(bodies, "MAX_ACTIVE_UPLOAD_COUNT", 0)
+    monkeypatch.setattr(bodies, "MAX_UPLOAD_QUEUE_SECONDS", 0.01)
+    spool, request = bodies.UploadSpool(tmp_path / "uploads"), make_mocked_request("POST", "/")
+    with pytest.raises(RateLimitError, match="behind others"):
+        await spool.receive_file(request, 1, admits_small=False).__aenter__()

@@ -9,6 +9,7 @@ import urllib3
 
 from fedlabel.client import Client
 from fedlabel.errors import InvalidInputError, UnavailableError
+from fedlabel.services.web.transport import Body
 
 
 def test_abandoned_upload_reads_and_sends_no_further_chunk(tmp_path, monkeypatch):
@@ -81,3 +82,19 @@ def test_reply_of_a_gateway_is_an_outage(monkeypatch, status, content_type, data
     monkeypatch.setattr(urllib3.PoolManager, "urlopen", lambda *_, **__: response)
     with pytest.raises(UnavailableError):
         Client("https://site.invalid", "token", retry_seconds=0).upload_frames(b"id,f0\na,1\n")
+
+
+def test_large_upload_does_not_wait_for_the_queue_of_a_silent_server(monkeypatch):
+    finished = threading.Event()
+
+    def receive_request(_pool, _method, url, **_):
+        if not url.endswith("/health"):
+            finished.wait(60)
+        raise urllib3.exceptions.TimeoutError
+
+    monkeypatch.setattr(urllib3.PoolManager, "urlopen", receive_request)
+    monkeypatch.setattr(Body, "processing_seconds", 0.0)
+    client = Client("https://site.invalid", "token", retry_seconds=0, request_timeout_seconds=0.1)
+    with pytest.raises(UnavailableError, match="stopped answering health checks"):
+        client.upload_frames(bytes(1 << 20))
+    finished.set()

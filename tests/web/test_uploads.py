@@ -18,6 +18,7 @@ import pytest
 from fedlabel import Client
 from fedlabel.errors import InvalidInputError
 from fedlabel.services.web.bodies import MAX_ACTIVE_UPLOAD_COUNT
+from fedlabel.services.web.transport import Body, ReplicaTransport
 from fedlabel.storage.node.config import Role
 from tests.support.api import send_request
 from tests.support.cluster import FEATURE_COUNT, create_test_cluster, wait_until
@@ -134,6 +135,23 @@ def test_single_frames_do_not_queue_behind_large_uploads(cluster):
         results = list(executor.map(client.upload_frames, files, timeout=20))
     assert {(result["accepted_count"], result["rejected_count"]) for result in results} == {(1, 1)}
     assert count_frames(cluster) == frame_count + len(files)
+
+
+def test_queued_upload_keeps_its_position_beyond_its_timeout(cluster, monkeypatch):
+    monkeypatch.setattr(Body, "processing_seconds", 0.0)
+    monkeypatch.setattr(ReplicaTransport, "_is_healthy", lambda *_: True)
+    site = cluster.description.get_site(SITE)
+    options = {"retry_seconds": 0, "request_timeout_seconds": 0.2}
+    client = Client(site.urls[0], site.operator_token, cluster.ca_file, **options)
+    spool_directory = cluster.configs[SERVER].data_directory / "uploads"
+    with ThreadPoolExecutor(1) as executor:
+        with contextlib.ExitStack() as stalled:
+            for _ in range(MAX_ACTIVE_UPLOAD_COUNT):
+                stalled.enter_context(send_incomplete_body(cluster, "/v1/frames", bytes(1 << 20)))
+            wait_until(lambda: len(list(spool_directory.glob("*"))) == MAX_ACTIVE_UPLOAD_COUNT)
+            result = executor.submit(client.upload_frames, create_parquet(200, 20_000))
+            time.sleep(1)
+        assert result.result()["accepted_count"] == 19_999
 
 
 def test_upload_leaves_a_silent_server_long_before_its_timeout(cluster):

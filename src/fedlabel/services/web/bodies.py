@@ -18,6 +18,8 @@ from fedlabel.services.web.concurrency import PriorityGate
 from fedlabel.services.web.problems import (
     CSV_TYPE,
     JSON_TYPE,
+    MAX_SMALL_UPLOAD_BYTES,
+    MAX_UPLOAD_QUEUE_SECONDS,
     PARQUET_TYPE,
     RateLimitError,
     UnsupportedMediaTypeError,
@@ -27,7 +29,6 @@ MAX_JSON_BYTES = 16 * 1024
 MAX_ACTIVE_UPLOAD_COUNT = 4
 MAX_UPLOAD_COUNT = 64
 """Active and queued uploads at one replica."""
-MAX_SMALL_UPLOAD_BYTES = 512 * 1024
 MAX_SMALL_UPLOAD_COUNT = 512
 """Small uploads stay in memory and never queue behind large ones."""
 MAX_SMALL_CONTENT_BYTES = 1024**2
@@ -200,7 +201,7 @@ class UploadSpool:
     ) -> AsyncIterator[tuple[Path, asyncio.Task[None]]]:
         path = self._directory / secrets.token_hex(8)
         try:
-            async with self._semaphore:
+            async with self._wait_in_queue():
                 with _translate_os_error():
                     await asyncio.to_thread(self._create_file, path)
                 transfer = asyncio.create_task(_write_body(request, max_bytes, path, self.gate))
@@ -213,6 +214,22 @@ class UploadSpool:
                     await transfer
         finally:
             await asyncio.to_thread(path.unlink, missing_ok=True)
+
+    @contextlib.asynccontextmanager
+    async def _wait_in_queue(self) -> AsyncIterator[None]:
+        """Uploads become active in the order of their arrival."""
+        try:
+            async with asyncio.timeout(MAX_UPLOAD_QUEUE_SECONDS):
+                await self._semaphore.acquire()
+        except TimeoutError as error:
+            raise RateLimitError(
+                f"the upload has waited for {MAX_UPLOAD_QUEUE_SECONDS:.0f} s behind others; "
+                "send fewer files at once"
+            ) from error
+        try:
+            yield
+        finally:
+            self._semaphore.release()
 
     def _create_file(self, path: Path) -> None:
         self._directory.mkdir(mode=0o700, exist_ok=True)

@@ -23,6 +23,9 @@ PARQUET_TYPE = "application/vnd.apache.parquet"
 CSV_TYPE = "text/csv"
 REVISION_HEADER = "Fedlabel-Revision"
 REQUEST_ID_HEADER = "Fedlabel-Request-Id"
+MAX_SMALL_UPLOAD_BYTES = 512 * 1024
+MAX_UPLOAD_QUEUE_SECONDS = 600.0
+"""A larger upload waits unread for at most this time, and then gets 429. Clients allow for it."""
 
 
 class UnauthorizedError(ForbiddenError):

@@ -22,6 +22,8 @@ from fedlabel.errors import EarlyClaimError, InvalidInputError, UnavailableError
 from fedlabel.services.web.problems import (
     CSV_TYPE,
     JSON_TYPE,
+    MAX_SMALL_UPLOAD_BYTES,
+    MAX_UPLOAD_QUEUE_SECONDS,
     PARQUET_TYPE,
     REQUEST_ID_HEADER,
     REVISION_HEADER,
@@ -63,6 +65,11 @@ class Body(NamedTuple):
     def processing_seconds(self) -> float:
         """The time that a server gets to parse and store an upload of this size."""
         return 30.0 + self.byte_count / _MIN_PROCESSED_BYTES_PER_SECOND
+
+    @property
+    def queue_seconds(self) -> float:
+        """The time for which a healthy server may leave an upload of this size unread."""
+        return MAX_UPLOAD_QUEUE_SECONDS if self.byte_count > MAX_SMALL_UPLOAD_BYTES else 0.0
 
 
 class FileChangedError(InvalidInputError):
@@ -164,6 +171,7 @@ class _Request(NamedTuple):
     body: Body | None = None
     request_id: str | None = None
     revision: int | None = None
+    queue_seconds: float = 0.0
 
 
 _Sender = Callable[[str, _Request, float], bytes]
@@ -214,14 +222,15 @@ class ReplicaTransport:
         wait_seconds: float = 0.0,
         *,
         may_overwrite: bool = True,
+        queue_seconds: float = 0.0,
     ) -> bytes:
         """Return the body of a successful response. `wait_seconds` extends the request timeout.
 
+        `queue_seconds` extends it further while the replica passes health checks.
         A write that `may_overwrite` another names a revision, so that it cannot apply late.
         """
-        request = _Request(
-            method, path, body, None if method == "GET" else secrets.token_urlsafe(12)
-        )
+        request_id = None if method == "GET" else secrets.token_urlsafe(12)
+        request = _Request(method, path, body, request_id, queue_seconds=queue_seconds)
         is_conditional = method != "GET" and may_overwrite
         is_queued = is_conditional and not wait_seconds
         with self._enqueue_write() if is_queued else contextlib.nullcontext():
@@ -250,9 +259,8 @@ class ReplicaTransport:
         timeout_seconds = min(full_timeout_seconds, self._first_timeout_seconds)
         deadline = time.monotonic() + self._retry_seconds
         backoff_seconds = _MIN_BACKOFF_SECONDS
-        send_once: _Sender = (
-            self._send_monitored if wait_seconds and self._urls[1:] else self._send_once
-        )
+        is_monitored = request.queue_seconds or (wait_seconds and self._urls[1:])
+        send_once: _Sender = self._send_monitored if is_monitored else self._send_once
         if is_conditional:
             send_once = functools.partial(self._send_conditionally, send_once)
         while True:
@@ -300,7 +308,10 @@ class ReplicaTransport:
                 revision = error.revision
 
     def _send_monitored(self, url: str, request: _Request, timeout_seconds: float) -> bytes:
-        """Abandon a long request if its replica fails a health check that another one passes."""
+        """Abandon a long request if its replica fails a health check that another one passes.
+
+        Also abandon it if the replica fails all health checks for `timeout_seconds`.
+        """
         response: futures.Future[bytes] = futures.Future()
         aborted = threading.Event()
         if request.body:
@@ -314,10 +325,14 @@ class ReplicaTransport:
 
         # An executor's thread would delay the exit of the process until its timeout.
         threading.Thread(target=send_request, daemon=True).start()
+        deadline = time.monotonic() + timeout_seconds
         try:
             while not futures.wait([response], _PROBE_INTERVAL_SECONDS).done:
-                is_alive = self._is_healthy(url) or response.done()
-                if not is_alive and any(self._is_healthy(other) for other in {*self._urls} - {url}):
+                if self._is_healthy(url) or response.done():
+                    deadline = time.monotonic() + timeout_seconds
+                elif time.monotonic() > deadline or any(
+                    map(self._is_healthy, {*self._urls} - {url})
+                ):
                     raise UnavailableError("it stopped answering health checks")
         finally:
             aborted.set()  # The caller may overwrite the file while the thread is still running.
@@ -329,7 +344,7 @@ class ReplicaTransport:
         return False
 
     def _send_once(self, url: str, request: _Request, timeout_seconds: float) -> bytes:
-        method, path, body, request_id, revision = request
+        method, path, body, request_id, revision, queue_seconds = request
         headers = {"Authorization": self._authorization}
         if request_id is not None:
             headers[REQUEST_ID_HEADER] = request_id
@@ -344,7 +359,7 @@ class ReplicaTransport:
                 redirect=False,
                 body=None if body is None else body.open_content(),
                 headers=headers,
-                timeout=timeout_seconds,
+                timeout=timeout_seconds + queue_seconds,
             )
         except urllib3.exceptions.LocationValueError as error:
             raise InvalidInputError(f"{url} is not a valid URL") from error
