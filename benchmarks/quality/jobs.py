@@ -5,14 +5,13 @@ from collections.abc import Iterable
 
 from benchmarks.quality.measurement import Job
 from benchmarks.quality.scenarios.catalog import SCENARIOS
-from benchmarks.quality.scenarios.staffing import ABSENCE_STAFFINGS, STAFFINGS
+from benchmarks.quality.scenarios.staffing import ABSENCE_STAFFINGS, MAIN_STAFFING, STAFFINGS
 
 METHOD_STAFFINGS = {
     "default": STAFFINGS,
-    "quota": ("on-call",),
-    "no-index": ("rationed", "rationed+absences"),
+    "quota": (MAIN_STAFFING,),
+    "no-index": (MAIN_STAFFING,),
     "cluster": ("on-call",),
-    "release": ("uneven", "rationed"),
     "alone": ("on-call",),
     **dict.fromkeys(("random", "full", "features"), ("any",)),
 }
@@ -30,18 +29,15 @@ def is_required(job: Job) -> bool:
         return job.method == "full" or (
             job.method in ("default", "no-index") and job.staffing in DISCOVERY_STAFFINGS
         )
-    if job.staffing in ABSENCE_STAFFINGS:
-        return False
     if job.staffing == "all-day":
         return job.scenario in _ALL_DAY_SCENARIOS
-    is_selected = {"quota": scenario.is_concentrated, "cluster": job.scenario == "wardrobe"}
-    return is_selected.get(job.method, True)
+    return job.method != "cluster" or job.scenario == "wardrobe"
 
 
 def has_breakdown(job: Job) -> bool:
     if SCENARIOS[job.scenario].tier == "discovery":
         return False
-    return job[1:] in (("default", "on-call", 0), ("release", "uneven", 0))
+    return job[1:] == ("default", "on-call", 0)
 
 
 def list_jobs(names: Iterable[str], methods: Iterable[str], seed_count: int) -> list[Job]:

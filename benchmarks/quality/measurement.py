@@ -57,8 +57,6 @@ class Measurement(msgspec.Struct, frozen=True):
     sites: list[SiteQuality] = []
     operations: Operations | None = None
     pool_defect_counts: list[int] = []
-    late_precision: float | None = None
-    """The late defect's AP one working day after the arrival of its 300th unit."""
     stages: dict[str, float] = {}
     """The macro AP of stages of `breakdown.py`."""
     format_version: Literal[3] = 3

@@ -10,7 +10,12 @@ import numpy as np
 
 from benchmarks.quality.measurement import Measurement
 from benchmarks.quality.scenarios.catalog import SCENARIOS
-from benchmarks.quality.scenarios.staffing import DAY_COUNT, ROUNDS_PER_DAY, list_working_days
+from benchmarks.quality.scenarios.staffing import (
+    DAY_COUNT,
+    MAIN_STAFFING,
+    ROUNDS_PER_DAY,
+    list_working_days,
+)
 
 USEFUL_SHARE = 0.8
 MIN_CLASS_UNIT_COUNT = 300
@@ -110,22 +115,22 @@ class ScenarioResults:
                 f"the results of {name!r} differ in scenario_digest; measure them again"
             )
 
-    def get_runs(self, staffing: str = "on-call", method: str = "default") -> Runs:
+    def get_runs(self, staffing: str = MAIN_STAFFING, method: str = "default") -> Runs:
         return Runs(self.runs.get((method, staffing), []), staffing)
 
     def get_baseline(self, method: str) -> Runs:
         return self.get_runs("on-call" if method == "alone" else "any", method)
 
-    def compute_full_ratio(self, day: int = DAY_COUNT, staffing: str = "on-call") -> float:
+    def compute_full_ratio(self, day: int = DAY_COUNT, staffing: str = MAIN_STAFFING) -> float:
         full_precision = self.get_baseline("full").compute_precision()
         return self.get_runs(staffing).compute_precision(day) / full_precision
 
-    def count_days_to_detect(self, staffing: str) -> float:
+    def count_days_to_detect(self, staffing: str = MAIN_STAFFING) -> float:
         if not (late := self.scenario.late_defect):
             return math.nan
         return self.get_runs(staffing).count_days_to_detect(late.label, late.round_index)
 
-    def compute_example_precision(self, staffing: str) -> float:
+    def compute_example_precision(self, staffing: str = MAIN_STAFFING) -> float:
         """Return the AP of the class with known examples, three working days after their import."""
         known, runs = self.scenario.known_examples, self.get_runs(staffing)
         if not (known and runs.measurements):
@@ -155,12 +160,10 @@ class ScenarioResults:
         random_count = np.minimum(self.count_useful_labels(random), limit)
         return float(self.count_useful_labels(self.get_runs()) / random_count)
 
-    def compute_quota_ratio(self) -> float:
-        """Return the labels for 90% of site quotas' final AP, divided by those of site quotas."""
-        quota = self.get_runs(method="quota")
-        precision = 0.9 * quota.compute_precision(DAY_COUNT)
-        label_count = self.get_runs().count_labels_to_reach(precision)
-        return label_count / max(quota.count_labels_to_reach(precision), 1)
+    def compute_quota_gain(self) -> float:
+        """Return the final AP with global selection, minus that with site quotas."""
+        ours, quota = (self.get_runs(method=method) for method in ("default", "quota"))
+        return ours.compute_precision(DAY_COUNT) - quota.compute_precision(DAY_COUNT)
 
     def compute_median_alone(self) -> float:
         values = self.get_baseline("alone").list_site_precisions("alliance_precision")
@@ -178,9 +181,9 @@ class ScenarioResults:
 
     def compute_cluster_distance(self) -> float:
         """Return how far the cluster engine's AP is outside the range of the in-process seeds."""
-        seeds = [Runs([run], "on-call") for run in self.get_runs().measurements]
+        seeds = [Runs([run], "on-call") for run in self.get_runs("on-call").measurements]
         precisions = [seed.compute_precision(CLUSTER_DAY_COUNT) for seed in seeds] or [math.nan]
-        precision = self.get_runs(method="cluster").compute_precision(CLUSTER_DAY_COUNT)
+        precision = self.get_runs("on-call", "cluster").compute_precision(CLUSTER_DAY_COUNT)
         return float(abs(precision - np.clip(precision, min(precisions), max(precisions))))
 
 

@@ -22,7 +22,7 @@ from benchmarks.quality.jobs import METHOD_STAFFINGS, has_breakdown, list_jobs
 from benchmarks.quality.measurement import Job, Measurement
 from benchmarks.quality.results import CLUSTER_DAY_COUNT
 from benchmarks.quality.scenarios.catalog import SCENARIOS, prepare_scenario
-from benchmarks.quality.scenarios.staffing import ABSENCE_STAFFINGS, ROUNDS_PER_DAY, STAFFINGS
+from benchmarks.quality.scenarios.staffing import ROUNDS_PER_DAY, STAFFINGS
 from benchmarks.quality.simulated import measure_simulation
 from fedlabel.storage.node.resources import read_usable_memory_bytes
 
@@ -34,19 +34,9 @@ SIMULATION_OPTIONS = {
     "default": "--engine in-process",
     "quota": "--engine in-process --allocation site-quota",
     "no-index": "--engine in-process --learner-option region_test_share 0",
-    "release": "--engine in-process",
     "cluster": f"--engine cluster --rounds {CLUSTER_DAY_COUNT * ROUNDS_PER_DAY}",
 }
-_STAFFING_ORDER = (
-    "any",
-    "on-call",
-    "uneven",
-    "rationed",
-    "all-day",
-    "sittings",
-    "on-call-17",
-    *ABSENCE_STAFFINGS,
-)
+_STAFFING_ORDER = "any", *STAFFINGS
 
 
 def prepare_inputs(name: str, data_directory: Path, has_baselines: bool) -> float:
@@ -82,11 +72,7 @@ def run_job(job: Job, data_directory: Path, result_directory: Path, executable: 
         measurement = Measurement(dataset.compute_digest(), stages=measure_exact_stages(dataset))
     else:
         options = [*SIMULATION_OPTIONS[job.method].split(), "--seed", str(job.seed)]
-        late_defect = SCENARIOS[job.scenario].late_defect
-        late_label = late_defect.label if late_defect else None
-        measurement = measure_simulation(
-            dataset, executable, options, late_label, has_breakdown(job)
-        )
+        measurement = measure_simulation(dataset, executable, options, has_breakdown(job))
     partial_path = job.get_path(result_directory).with_suffix(".partial")
     partial_path.write_bytes(msgspec.json.encode(measurement))
     partial_path.rename(job.get_path(result_directory))
@@ -129,17 +115,10 @@ def schedule_jobs(
     "--staffing", "staffings", multiple=True, type=click.Choice(STAFFINGS), default=STAFFINGS
 )
 @click.option(
-    "--release",
-    "release_executable",
-    type=click.Path(exists=True, path_type=Path),
-    help="The `fedlabel` command of version 0.2.0, for --method release.",
-)
-@click.option(
     "--executable",
-    "own_executable",
     type=click.Path(exists=True, path_type=Path),
     default=Path(sys.executable).with_name("fedlabel"),
-    help="The `fedlabel` command for the other methods.",
+    help="The `fedlabel` command to measure.",
 )
 @click.option("--unseen", "includes_unseen", is_flag=True, help="Include the unseen scenarios.")
 @click.option("--seeds", "seed_count", default=3)
@@ -156,8 +135,7 @@ def main(
     names: tuple[str, ...],
     methods: tuple[str, ...],
     staffings: tuple[str, ...],
-    release_executable: Path | None,
-    own_executable: Path,
+    executable: Path,
     includes_unseen: bool,
     seed_count: int,
     process_count: int,
@@ -166,8 +144,6 @@ def main(
     allowed_names = [name for name in SCENARIOS if includes_unseen or not SCENARIOS[name].is_unseen]
     if unseen_names := sorted(set(names) - set(allowed_names)):
         raise click.UsageError(f"the scenarios {unseen_names} need --unseen")
-    if "release" in methods and not release_executable:
-        raise click.UsageError("--method release needs --release")
     result_directory.mkdir(parents=True, exist_ok=True)
     jobs = [
         job
@@ -176,7 +152,6 @@ def main(
     ]
 
     def submit_job(job: Job) -> Future:
-        executable = release_executable if job.method == "release" else own_executable
         return executor.submit(run_job, job, data_directory, result_directory, executable)
 
     os.environ.update(OPENBLAS_NUM_THREADS="1", OMP_NUM_THREADS="1")

@@ -15,9 +15,8 @@ from benchmarks.quality.breakdown import measure_private_stages
 from benchmarks.quality.dataset import Dataset, read_features
 from benchmarks.quality.exported_models import load_model
 from benchmarks.quality.measurement import Measurement, Operations, Point, SiteQuality
-from benchmarks.quality.scenarios.staffing import ROUNDS_PER_DAY, add_working_day
+from benchmarks.quality.scenarios.staffing import ROUNDS_PER_DAY
 
-LATE_DEFECT_UNIT_COUNT = 300
 _LABEL_GROWTH_FACTOR = 1.15
 _MIN_LABEL_GROWTH = 200
 
@@ -51,18 +50,10 @@ def measure_simulation(
     dataset: Dataset,
     executable: Path,
     options: Sequence[str],
-    late_label: int | None = None,
     has_breakdown: bool = False,
 ) -> Measurement:
     with run_simulation(dataset, executable, options) as (output_directory, summary):
-        deadline, late_precision = 0, None
-        late_rounds = dataset.round_indices[dataset.labels == late_label]
-        if len(late_rounds) >= LATE_DEFECT_UNIT_COUNT:
-            deadline = add_working_day(dataset.scenario, late_rounds[LATE_DEFECT_UNIT_COUNT - 1])
-        curve = _evaluate_versions(dataset, output_directory, deadline)
-        if deadline:
-            *_, point = (point for point in curve if point.round_index <= deadline)
-            late_precision = point.precisions[late_label - 1]
+        curve = _evaluate_versions(dataset, output_directory)
         labels = dataset.get_labels(pq.read_table(output_directory / "labels.parquet")["frame_id"])
         defect_counts = np.bincount(labels, minlength=dataset.class_count)[1:].tolist()
         return Measurement(
@@ -73,17 +64,14 @@ def measure_simulation(
                 len(labels), defect_counts, summary["model_version"], summary["epsilon_spent"]
             ),
             np.bincount(dataset.labels, minlength=dataset.class_count)[1:].tolist(),
-            late_precision,
             measure_private_stages(dataset, output_directory) if has_breakdown else {},
         )
 
 
-def select_versions(
-    round_indices: np.ndarray, label_counts: np.ndarray, deadline: int
-) -> list[int]:
-    """Return each day's last version, the last by `deadline`, and label milestones."""
+def select_versions(round_indices: np.ndarray, label_counts: np.ndarray) -> list[int]:
+    """Return each day's last version, and label milestones."""
     days = round_indices // ROUNDS_PER_DAY
-    is_last = (np.diff(days, append=-1) != 0) | np.diff(round_indices <= deadline, append=False)
+    is_last = np.diff(days, append=-1) != 0
     rows, milestone = [], _MIN_LABEL_GROWTH
     for row, label_count in enumerate(label_counts):
         if is_last[row] or label_count >= milestone:
@@ -92,7 +80,7 @@ def select_versions(
     return rows
 
 
-def _evaluate_versions(dataset: Dataset, output_directory: Path, deadline: int) -> list[Point]:
+def _evaluate_versions(dataset: Dataset, output_directory: Path) -> list[Point]:
     """Return a constant model's point, and those of `select_versions`."""
     labels = pq.read_table(output_directory / "labels.parquet")
     table = pq.read_table(output_directory / "versions.parquet")
@@ -102,7 +90,7 @@ def _evaluate_versions(dataset: Dataset, output_directory: Path, deadline: int) 
     features = read_features(dataset.directory / "test.parquet")
     constant = np.zeros((len(features), dataset.class_count))
     points = [Point(0, 0, dataset.compute_precisions(constant))]
-    for row in select_versions(round_indices, label_counts, deadline):
+    for row in select_versions(round_indices, label_counts):
         probabilities = load_model(output_directory / "models" / f"{versions[row]}.onnx")(features)
         precisions = dataset.compute_precisions(probabilities)
         recalls = dataset.compute_recalls(probabilities)
@@ -111,9 +99,8 @@ def _evaluate_versions(dataset: Dataset, output_directory: Path, deadline: int) 
 
 
 def _evaluate_site_models(dataset: Dataset, directory: Path) -> list[SiteQuality]:
-    """Return no sites for 0.2.0, which has no site models."""
     features, sites = read_features(dataset.directory / "test.parquet"), []
-    for site in dataset.scenario["sites"] if directory.exists() else ():
+    for site in dataset.scenario["sites"]:
         probabilities = load_model(directory / f"{site['name']}.onnx")(features)
         sites.append(dataset.evaluate_site(probabilities, site["site"]))
     return sites

@@ -10,13 +10,11 @@ import click
 
 from benchmarks.quality.jobs import DISCOVERY_STAFFINGS
 from benchmarks.quality.results import ScenarioResults, compute_median, load_results
-from benchmarks.quality.scenarios.staffing import ABSENCE_STAFFINGS, DAY_COUNT, STAFFINGS
+from benchmarks.quality.scenarios.staffing import DAY_COUNT, STAFFINGS
 from benchmarks.quality.targets import GROUPS, TARGETS, Measure, create_precision_measure
-from fedlabel.tools.simulation.charts import Series, render_chart
 
-_MEDIAN_GROUPS = ("large", "small", "embedding", "unseen")
+_MEDIAN_GROUPS = ("large", "small", "discovery", "unseen")
 _DAILY_LABEL_BUDGET = 2000
-_TIER_STAFFINGS = [name for name in STAFFINGS if name not in ABSENCE_STAFFINGS]
 
 
 def create_baseline_measure(method: str, label_count: float = math.inf) -> Measure:
@@ -32,32 +30,28 @@ def create_daily_measure(field: str, staffing: str) -> Measure:
 
 
 TABLES: dict[str, dict[str, Measure]] = {
-    "On call, against the baselines": {
-        **{f"Day {day}": create_precision_measure("on-call", day=day) for day in (3, 7, 14)},
+    "Against the baselines": {
+        "Seeds": lambda item: len(item.get_runs().measurements) or math.nan,
+        **{f"Day {day}": create_precision_measure(day=day) for day in (3, 7, DAY_COUNT)},
         "Worst class": lambda item: item.get_runs().compute_class_precisions(DAY_COUNT).min(),
+        "Fall": lambda item: item.get_runs().compute_peak_fall(),
+        "Gain over quotas": ScenarioResults.compute_quota_gain,
+        "Without the index": create_precision_measure(method="no-index"),
         "Random": create_baseline_measure("random", DAY_COUNT * _DAILY_LABEL_BUDGET),
         "Median site alone": ScenarioResults.compute_median_alone,
-        "Full": create_baseline_measure("full"),
-        "Labels for 80% of full": lambda item: item.count_useful_labels(item.get_runs()),
-        "Random's labels": lambda item: item.count_useful_labels(item.get_baseline("random")),
         "Site model − alone, lowest": ScenarioResults.compute_site_model_gain,
+        "Full": create_baseline_measure("full"),
+        "÷ full": ScenarioResults.compute_full_ratio,
     },
     "AP after 14 working days, by staffing": {
-        **{staffing: create_precision_measure(staffing) for staffing in _TIER_STAFFINGS},
-        **{f"0.2.0, {name}": create_precision_measure(name, "release") for name in STAFFINGS[-2:]},
+        staffing: create_precision_measure(staffing) for staffing in STAFFINGS
     },
-    "Where AP is lost": {
+    "Where AP is lost, on call": {
         "Raw": create_stage_measure("raw", "features", "any"),
         "Principal": create_stage_measure("principal", "features", "any"),
-        **{
-            title + suffix: create_stage_measure(stage, *run)
-            for suffix, *run in (("", "default", "on-call"), (", 0.2.0", "release", "uneven"))
-            for title, stage in (
-                ("Embedding", "embedding"),
-                ("Labels", "labels"),
-                ("Model", "fedlabel"),
-            )
-        },
+        "Embedding": create_stage_measure("embedding", "default", "on-call"),
+        "Labels": create_stage_measure("labels", "default", "on-call"),
+        "Model": create_stage_measure("fedlabel", "default", "on-call"),
     },
 }
 
@@ -93,7 +87,7 @@ def print_targets(scenarios: Sequence[ScenarioResults]) -> None:
 
 def print_staffings(scenarios: Sequence[ScenarioResults]) -> None:
     rows = []
-    for staffing in _TIER_STAFFINGS:
+    for staffing in STAFFINGS:
         members = [results for results in scenarios if results.get_runs(staffing).measurements]
         measures = [
             *(create_daily_measure(field, staffing) for field in ("label_count", "version_count")),
@@ -149,44 +143,20 @@ def print_seed_counts(scenarios: Sequence[ScenarioResults]) -> None:
     click.echo(f"Seeds for each scenario: {', '.join(counts)}.")
 
 
-def render_median_curves(scenarios: Sequence[ScenarioResults]) -> str:
-    creators = {
-        "On call": lambda day: create_precision_measure("on-call", day=day),
-        "Sittings": lambda day: create_precision_measure("sittings", day=day),
-        "Rationed": lambda day: create_precision_measure("rationed", day=day),
-        "Random, no privacy": lambda day: create_baseline_measure(
-            "random", day * _DAILY_LABEL_BUDGET
-        ),
-        "Full supervision": lambda day: create_baseline_measure("full"),
-    }
-    series = [
-        Series(
-            title,
-            [(day, compute_median(map(create(day), scenarios))) for day in (1, 2, 3, 5, 7, 10, 14)],
-            is_dashed=index > 2,
-        )
-        for index, (title, create) in enumerate(creators.items())
-    ]
-    return render_chart(series, "Working day", f"Macro AP, median of {len(scenarios)} scenarios", 1)
-
-
 @click.command(help=__doc__)
 @click.argument("result_directory", type=click.Path(exists=True, path_type=Path))
-@click.option("--chart", type=click.Path(path_type=Path), help="SVG file to write.")
-def main(result_directory: Path, chart: Path | None) -> None:
+def main(result_directory: Path) -> None:
     try:
         scenarios = load_results(result_directory)
     except ValueError as error:
         raise click.ClickException(str(error)) from error
     print_targets(scenarios)
     print_discovery(list(filter(GROUPS["discovery"], scenarios)))
-    scenarios = [results for results in filter(GROUPS["both tiers"], scenarios) if results.runs]
+    scenarios = [results for results in scenarios if results.runs]
     print_staffings(scenarios)
     for title, columns in TABLES.items():
         print_scenarios(title, columns, scenarios)
     print_seed_counts(scenarios)
-    if chart:
-        chart.write_text(render_median_curves(scenarios), "utf-8")
 
 
 if __name__ == "__main__":

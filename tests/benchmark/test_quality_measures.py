@@ -14,11 +14,11 @@ from benchmarks.quality.dataset import compute_average_precision
 from benchmarks.quality.measurement import Job, Measurement, Point, SiteQuality
 from benchmarks.quality.results import Runs, ScenarioResults
 from benchmarks.quality.run import schedule_jobs
-from benchmarks.quality.scenarios.staffing import add_working_day
+from benchmarks.quality.scenarios.staffing import MAIN_STAFFING
 from benchmarks.quality.simulated import select_versions
 from benchmarks.quality.targets import TARGETS
 
-ON_CALL, FULL = ("default", "on-call"), ("full", "any")
+MAIN, FULL = ("default", MAIN_STAFFING), ("full", "any")
 
 
 def create_run(*points):
@@ -47,9 +47,6 @@ def test_only_published_versions_are_credited():
 def test_closed_weekends_are_not_counted():
     run = create_run((1, 8 * 48 + 20, 0.5), (2, 9 * 48, 0.9))
     assert [Runs([run], name).compute_precision(7) for name in ("on-call", "uneven")] == [0.5, 0]
-    friday, document = 4 * 48 + 20, {"sites": [{"closed_weekdays": ["sat", "sun"]}]}
-    assert add_working_day(document, friday) == friday + 3 * 48
-    assert add_working_day({"sites": [{}]}, friday) == friday + 48
 
 
 def test_a_defect_is_detected_by_the_first_later_version_with_half_of_its_recall():
@@ -68,22 +65,22 @@ def test_gaps_between_models_omit_weekends_and_include_the_end_of_the_run():
     assert list(measures.values()) == pytest.approx([3 / 7, 3, 5, 1 / (7 * 16)])
 
 
-def test_the_last_version_of_each_day_and_before_a_deadline_is_evaluated():
+def test_the_last_version_of_each_day_is_evaluated():
     round_indices = np.array([0, 20, 47, 48, 60, 70, 200, 201])
-    assert select_versions(round_indices, np.zeros(8), deadline=65) == [2, 4, 5, 7]
+    assert select_versions(round_indices, np.zeros(8)) == [2, 5, 7]
 
 
 def test_a_target_is_not_met_while_a_scenario_or_a_baseline_is_missing():
     def create_results(precision):
-        runs = {ON_CALL: [create_run((1, 9, precision))], FULL: [create_run((9, 0, 1))]}
+        runs = {MAIN: [create_run((1, 9, precision))], FULL: [create_run((9, 0, 1))]}
         return ScenarioResults("thermal", runs)
 
     compute_verdict = TARGETS[0].compute_verdict
-    assert compute_verdict([create_results(0.55)]) == "met"
-    assert compute_verdict([create_results(0.54)]) == "missed"
-    for runs in {}, {ON_CALL: [create_run()]}:
+    assert compute_verdict([create_results(0.9)]) == "met"
+    assert compute_verdict([create_results(0.89)]) == "missed"
+    for runs in {}, {MAIN: [create_run()]}:
         missing = ScenarioResults("garments", runs)
-        assert compute_verdict([create_results(0.55), missing]).startswith("incomplete")
+        assert compute_verdict([create_results(0.9), missing]).startswith("incomplete")
         assert compute_verdict([missing]) == "not measured"
 
 
@@ -97,7 +94,7 @@ def test_no_target_is_met_without_results():
 )
 def test_random_sampling_that_never_gets_there_counts_with_its_last_labels(ours, random, expected):
     runs = {
-        ON_CALL: [create_run((100, 9, ours))],
+        MAIN: [create_run((100, 9, ours))],
         ("random", "any"): [create_run((500, 0, random), (1000, 0, random))],
         FULL: [create_run((9, 0, 1))],
     }
@@ -107,7 +104,7 @@ def test_random_sampling_that_never_gets_there_counts_with_its_last_labels(ours,
 def test_results_of_different_data_are_refused():
     other_run = msgspec.structs.replace(create_run(), scenario_digest="other")
     with pytest.raises(ValueError, match="scenario_digest"):
-        ScenarioResults("rare", {ON_CALL: [create_run()], FULL: [other_run]})
+        ScenarioResults("rare", {MAIN: [create_run()], FULL: [other_run]})
 
 
 def test_the_fall_is_that_of_the_mean_over_seeds_from_its_earlier_peak():
@@ -123,7 +120,7 @@ def test_the_site_model_gain_is_that_of_the_worst_site_with_defects():
         return Measurement("digest", sites=[SiteQuality(0, precision) for precision in precisions])
 
     runs = {
-        ON_CALL: [create_sites(0.45, 0.9, None), create_sites(0.55, 0.9, None)],
+        MAIN: [create_sites(0.45, 0.9, None), create_sites(0.55, 0.9, None)],
         ("alone", "on-call"): [create_sites(0.7, 0.4, None)],
     }
     results = ScenarioResults("rare", runs)

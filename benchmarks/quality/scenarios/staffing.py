@@ -13,6 +13,7 @@ ROUNDS_PER_DAY = 48
 DAY_COUNT = 14
 _ABSENCES = "+absences"
 ABSENCE_STAFFINGS = tuple(name + _ABSENCES for name in ("rationed", "sittings", "on-call"))
+MAIN_STAFFING = ABSENCE_STAFFINGS[0]
 STAFFINGS = *ABSENCE_STAFFINGS, "on-call", "on-call-17", "all-day", "sittings", "rationed", "uneven"
 """`uneven` is a scenario's own `Staffing`. `all-day` is on call in three shifts, on every day."""
 EXPERT_COUNT = 120
@@ -67,14 +68,6 @@ def list_working_days(staffing: str, day_count: int) -> list[int]:
     """Return the indices of the working days among `day_count` days from a Monday."""
     has_weekends = staffing.removesuffix(_ABSENCES) in PROFILES
     return [day for day in range(day_count) if not has_weekends or day % 7 < 5]
-
-
-def add_working_day(document: dict[str, Any], round_index: int) -> int:
-    """Return the round that follows `round_index` by 24 hours, not counting closed weekends."""
-    rounds = round_index + np.arange(1, 4 * ROUNDS_PER_DAY)
-    if document["sites"][0].get("closed_weekdays"):
-        rounds = rounds[rounds // ROUNDS_PER_DAY % 7 < 5]
-    return int(rounds[ROUNDS_PER_DAY - 1])
 
 
 def apply_staffing(document: dict[str, Any], staffing: str, seed: int = 0) -> dict[str, Any]:
