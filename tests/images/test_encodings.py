@@ -249,8 +249,41 @@ def test_valid_webp_may_end_in_zeros(tmp_path):
     assert read_pixels(path).shape == (120, 160, 3)
 
 
+@pytest.mark.parametrize(
+    ("suffix", "dtype", "shape"),
+    [
+        (".tiff", np.uint8, (64, 80)),
+        (".tiff", np.uint16, (64, 80)),
+        (".tiff", np.float32, (64, 80)),
+        (".bmp", np.uint8, (64, 80)),
+        (".bmp", np.uint8, (64, 80, 3)),
+    ],
+)
+def test_zero_filled_tail_from_within_a_row_is_refused(tmp_path, suffix, dtype, shape):
+    pixels = np.random.default_rng(0).normal(100, 10, shape).astype(dtype)
+    Image.fromarray(pixels).save(path := tmp_path / f"a{suffix}")
+    content = path.read_bytes()
+    for row_count in 1.5, 20.25, 60.75:
+        byte_count = int(row_count * pixels[0].nbytes)
+        path.write_bytes(content[:-byte_count] + bytes(byte_count))
+        with pytest.raises(InvalidInputError, match="ends in zeros"):
+            read_pixels(path)
+
+
+@pytest.mark.parametrize("suffix", [".tiff", ".bmp"])
+def test_valid_uncompressed_image_may_end_in_zeros(tmp_path, suffix):
+    rows, columns = np.mgrid[-32:32, -40:40]
+    generator, path = np.random.default_rng(0), tmp_path / f"a{suffix}"
+    is_inside_border = abs(rows) < 25
+    masks = [is_inside_border, np.hypot(rows, columns) < 25, abs(rows + columns / 20) < 25]
+    masks += [is_inside_border & (generator.random(rows.shape) < 0.3), rows > 100]
+    for mask in masks:
+        Image.fromarray(pixels := np.uint8(100 * mask)).save(path)
+        np.testing.assert_array_equal(read_pixels(path), pixels)
+
+
 @pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="WRONG-89: TIFF has no checksum"
+    strict=True, raises=pytest.fail.Exception, reason="WRONG-89: whole rows look like a border"
 )
 def test_uncompressed_tiff_with_a_zero_filled_tail_is_refused(tmp_path):
     path = tmp_path / "a.tiff"

@@ -12,7 +12,7 @@ from PIL import ExifTags, Image, JpegImagePlugin, UnidentifiedImageError
 from fedlabel.errors import InvalidInputError
 from fedlabel.storage.images.radiometric_jpeg import read_temperatures
 from fedlabel.storage.images.scaling import compute_display_range, scale_samples
-from fedlabel.storage.images.webp import check_webp_tail
+from fedlabel.storage.images.zero_tails import check_webp_tail, has_zero_filled_rows
 
 _PILLOW_FORMATS = ("PNG", "TIFF", "JPEG", "WEBP", "GIF", "BMP")
 _TIFF_SIGNATURES = (b"II*\0", b"MM\0*", b"II+\0", b"MM\0+")
@@ -52,8 +52,13 @@ def read_pixels(source: ImageFile, *, accepts_palette: bool = False) -> np.ndarr
         with source.open("rb") as file:
             header = file.read(_PNG_BIT_DEPTH_OFFSET + 1)
         if header.startswith(_TIFF_SIGNATURES):
-            return _apply_orientation(*_read_tiff(source))
-        return _apply_orientation(*_read_other_format(source, header, accepts_palette))
+            pixels, orientation = _read_tiff(source)
+            _check_last_rows(source, pixels)
+        else:
+            pixels, orientation = _read_other_format(source, header, accepts_palette)
+            if header.startswith(b"BM"):  # BMP stores the bottom row first.
+                _check_last_rows(source, pixels[::-1])
+        return _apply_orientation(pixels, orientation)
     except InvalidInputError:
         raise
     except Image.DecompressionBombError as error:
@@ -80,6 +85,15 @@ def _check_size(source: ImageFile, width: int, height: int, frame_count: int) ->
         raise InvalidInputError(
             f"{source.name} is a sequence of {frame_count} frames or bands; save each as a file"
         )
+
+
+def _check_last_rows(source: ImageFile, pixels: np.ndarray) -> None:
+    with source.open("rb") as file:
+        if has_zero_filled_rows(pixels, file):
+            raise InvalidInputError(
+                f"{source.name} is corrupt: it ends in zeros from the middle of a pixel row, as "
+                "an interrupted copy does; copy it again"
+            )
 
 
 def _read_tiff(source: ImageFile) -> tuple[np.ndarray, int]:

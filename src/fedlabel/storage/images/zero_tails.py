@@ -1,13 +1,31 @@
-"""Detection of a zero-filled tail in a WebP file, which has no checksum."""
+"""Detection of a zero-filled tail in an image format without a checksum."""
 
 import io
 import struct
+from typing import BinaryIO
 
+import numpy as np
 from PIL import Image
 
 _RIFF_HEADER_BYTES = 12
 _CHUNK_HEADER = struct.Struct("<4sI")
 _TAIL_BYTES = 32
+_MIN_PARTIAL_ROW_PIXEL_COUNT = 8
+
+
+def has_zero_filled_rows(pixels: np.ndarray, file: BinaryIO) -> bool:
+    """Return whether zeros replace the uncompressed `pixels`, in file order, from within a row on.
+
+    A valid image can end in zeros too, but a border has whole rows, and a mask also covers pixels
+    of the row before.
+    """
+    file.seek(max(file.seek(0, io.SEEK_END) - _TAIL_BYTES, 0))
+    if any(file.read()):
+        return False
+    is_zero = np.atleast_3d(pixels == pixels[-1, -1]).all(axis=2)
+    row, column = divmod(is_zero.size - int(is_zero.ravel()[::-1].argmin()), is_zero.shape[1])
+    is_partial = 0 < column <= is_zero.shape[1] - _MIN_PARTIAL_ROW_PIXEL_COUNT
+    return bool(is_partial and 0 < row < len(pixels) - 1 and not is_zero[row - 1, column:].any())
 
 
 def check_webp_tail(image: Image.Image, content: bytes) -> None:
