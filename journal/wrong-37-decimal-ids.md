@@ -12,3 +12,6 @@
 - **Cost.** Some ambiguous files are refused.
 - **Test.** `test_rare_revisions_keep_the_text_of_other_ids` and `test_single_fraction_among_float_ids_refuses_the_file`.
   `test_id_is_the_same_in_files_with_and_without_revisions` is expected to fail.
+- **Second fix.** A `group_id` column with both `17.0` and `17.1` is now refused, and the message says to write `'17.0'`. Such a
+  site's small files almost surely split its groups already, which gave them two privacy budgets and defeated an erasure.
+  Frame ids keep the old rule, because times such as `1700000000.5` are plausible ids. So the expected failure now reads frame ids.

@@ -101,9 +101,23 @@ def test_column_with_another_decimal_mark_refuses_the_file():
         read_frames(format_csv(rows, ";"))
 
 
+def read_frame_ids(cells):
+    return read_frames(format_csv([[cell, 1, 2, ""] for cell in cells])).frame_ids.to_pylist()
+
+
 def test_rare_revisions_keep_the_text_of_other_ids():
     cells = [f"{index}.0" for index in range(100)] + ["3.1", "4.1"]
-    assert read_groups(cells) == cells
+    assert read_frame_ids(cells) == cells
+
+
+@pytest.mark.parametrize("block_bytes", [300, 1 << 20])
+def test_group_id_that_another_file_would_read_as_an_integer_is_refused(monkeypatch, block_bytes):
+    monkeypatch.setattr(csv_reader, "_BLOCK_BYTES", block_bytes)
+    cells = [f"{index}.1" for index in range(100)]
+    with pytest.raises(InvalidInputError, match=r"group_id '0\.1' makes .* ambiguous"):
+        read_groups([*cells, "17.0"])
+    assert read_groups([*cells, "'17.0'", "17.10"]) == [*cells, "17.0", "17.10"]
+    assert read_groups(["'17.0'"]) == ["17.0"]
 
 
 @pytest.mark.parametrize("block_bytes", [300, 1 << 20])
@@ -115,7 +129,7 @@ def test_single_fraction_among_float_ids_refuses_the_file(monkeypatch, block_byt
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-37: 17.0 depends on its file")
 def test_id_is_the_same_in_files_with_and_without_revisions():
-    assert read_groups(["17.0", "18.0"])[0] == read_groups(["17.0", "17.1", "17.2"])[0]
+    assert read_frame_ids(["17.0", "18.0"])[0] == read_frame_ids(["17.0", "17.1", "17.2"])[0]
 
 
 def test_quotes_after_a_space_are_removed():
@@ -135,7 +149,7 @@ def test_missing_value_marker_is_no_group(marker):
 @pytest.mark.parametrize("earlier_cell", ["", "17", "NA", "pack-3"])
 def test_float_id_is_an_integer_after_any_rows(earlier_cell):
     assert read_groups([earlier_cell] * 250 + ["17.0"])[-1] == "17"
-    assert read_groups([earlier_cell, "17.0", "17.1", "17.10"])[1:] == ["17.0", "17.1", "17.10"]
+    assert read_frame_ids([earlier_cell, "17.0", "17.1", "17.10"])[-3:] == ["17.0", "17.1", "17.10"]
 
 
 @pytest.mark.parametrize(("data_type", "limit"), [(np.float32, 2**24), (np.float64, 2**53)])

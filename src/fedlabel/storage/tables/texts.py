@@ -31,11 +31,13 @@ class TextColumnParser:
         self._name = name
         self._holds_integers: bool | None = None
         """Whether `7.0` means 7, as pandas writes it, or is an id beside `7.1` and `7.2`."""
+        self._first_fraction: str | None = None
+        self._has_integer = False
 
     def parse_texts(self, cells: pa.Array) -> pa.Array:
         """Return null for an empty cell."""
         texts = trim_texts(pc.utf8_rtrim(cells, "\0"))
-        if self._holds_integers is not False:
+        if self._holds_integers is not False or self._name == "group_id":
             self._inspect_numbers(texts.filter(pc.match_substring_regex(texts, _DECIMAL_NUMBER)))
         if self._holds_integers:
             texts = pc.replace_substring_regex(texts, _EXACT_FLOAT_INTEGER, r"\1")
@@ -45,11 +47,17 @@ class TextColumnParser:
     def _inspect_numbers(self, numbers: pa.Array) -> None:
         fractions = numbers.filter(pc.invert(pc.match_substring_regex(numbers, r"[.,]0+$")))
         is_outlier = len(fractions) == 1 and len(numbers) > _MIN_FLOAT_ID_COUNT
-        is_id = self._name in ID_COLUMNS
-        if is_id and len(fractions) and (self._holds_integers or is_outlier):
+        self._has_integer |= len(numbers) > len(fractions)
+        if len(fractions) and not self._first_fraction:
+            self._first_fraction = fractions[0].as_py()
+        # A file with only `7.0` would name another group, with its own privacy budget.
+        is_split = self._name == "group_id" and self._has_integer
+        is_ambiguous = self._name in ID_COLUMNS and (self._holds_integers or is_outlier)
+        if self._first_fraction and (is_split or is_ambiguous):
             raise InvalidInputError(
-                f"{self._name} {fractions[0].as_py()!r} makes ids such as 17.0 ambiguous, because "
-                "they otherwise mean 17; correct that cell, or save the ids as strings in Parquet"
+                f"{self._name} {self._first_fraction!r} makes ids such as 17.0 ambiguous, because "
+                "they otherwise mean 17; correct that cell, write '17.0' with the apostrophes in "
+                "every file, or save the ids as strings in Parquet"
             )
         if len(numbers) and self._holds_integers is None:
             self._holds_integers = is_outlier or not len(fractions)
