@@ -22,7 +22,7 @@ def has_zero_filled_rows(pixels: np.ndarray, file: BinaryIO) -> bool:
     file.seek(max(file.seek(0, io.SEEK_END) - _TAIL_BYTES, 0))
     if any(file.read()):
         return False
-    is_zero = np.atleast_3d(pixels == pixels[-1, -1]).all(axis=2)
+    is_zero = np.asarray(np.atleast_3d(pixels == pixels[-1, -1]).all(axis=2))
     row, column = divmod(is_zero.size - int(is_zero.ravel()[::-1].argmin()), is_zero.shape[1])
     is_partial = 0 < column <= is_zero.shape[1] - _MIN_PARTIAL_ROW_PIXEL_COUNT
     return bool(is_partial and 0 < row < len(pixels) - 1 and not is_zero[row - 1, column:].any())
