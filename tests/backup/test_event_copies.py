@@ -1,5 +1,6 @@
 """The workers' copy of the label events, on real processes."""
 
+import resource
 import shutil
 import signal
 import time
@@ -119,3 +120,53 @@ def test_save_is_acknowledged_only_after_a_worker_has_it(running_cluster):
     finally:
         for worker in workers:
             cluster.send_signal(worker, signal.SIGCONT)
+
+
+def test_erasure_keeps_a_copy_of_the_labels_while_all_workers_are_full(running_cluster, tmp_path):
+    cluster, site = running_cluster, OperatedSite(running_cluster, "site_0", tmp_path)
+    site.client.import_labels(site.write_frames(7, row_count=400, label="normal"), confirm=True)
+    expected, workers = (
+        set(list_labels(site)) - {"7-123/7"},
+        cluster.find_nodes(Role.WORKER, "site_0"),
+    )
+
+    def limit_file_size(worker, byte_count):
+        limits = byte_count, resource.RLIM_INFINITY
+        resource.prlimit(cluster.get_pid(worker), resource.RLIMIT_FSIZE, limits)
+
+    def has_frame(worker, frame_id):
+        return find_files(cluster.configs[worker].data_directory / "events", [frame_id])
+
+    wait_until(lambda: all(has_frame(worker, b"7-399/7") for worker in workers))
+    for worker in workers:
+        limit_file_size(worker, 16_384)
+    erasure_id = site.client.start_erasure(group_id="7-123")["erasure_id"]
+    wait_until(lambda: "free space" in str(site.client.get_erasure(erasure_id)), 600)
+    assert all(has_frame(worker, b"7-399/7") for worker in workers)
+    limit_file_size(workers[1], resource.RLIM_INFINITY)
+    wait_until(lambda: site.client.get_erasure(erasure_id)["stage"] == "done", 600)
+    assert not any(has_frame(worker, b"7-123/7") for worker in workers)
+    cluster.kill(site.servers)
+    limit_file_size(workers[0], resource.RLIM_INFINITY)
+    site.erase_nodes(Role.SITE_STORE)
+    site.run_command("restore", "--without-backup", "--workers-intact")
+    cluster.start()
+    assert set(list_labels(site)) == expected
+
+
+@pytest.mark.xfail(strict=True, raises=KeyError, reason="LOSS-145: only the store has the label")
+def test_label_saved_without_workers_survives_the_loss_of_the_store(running_cluster, tmp_path):
+    cluster, site = running_cluster, OperatedSite(running_cluster, "site_1", tmp_path)
+    workers, expert = (
+        cluster.find_nodes(Role.WORKER, site.name),
+        cluster.create_site_client(site.name, 0),
+    )
+    queue_frames(cluster, site.name, ["uncopied"])
+    assignment_id = expert.claim_assignment()["assignment_id"]
+    cluster.kill(workers)
+    expert.save_label(assignment_id, "hot_spot")
+    site.erase_nodes(Role.SITE_STORE)
+    cluster.start(workers)
+    site.run_command("restore", "--without-backup", "--workers-intact")
+    cluster.start()
+    assert list_labels(site)["uncopied"][0] == "hot_spot"

@@ -21,6 +21,7 @@ from fedlabel.services.web.concurrency import CoalescedRead, discard_result, run
 from fedlabel.services.web.fencing import delay_response
 from fedlabel.services.worker import event_copy
 from fedlabel.services.worker.client.links import WorkerLinks
+from fedlabel.services.worker.erased_units import DONE_ERASURE_PREFIX
 from fedlabel.services.worker.event_copy import Records
 from fedlabel.services.worker.transport import TRANSFER_TIMEOUT_SECONDS
 from fedlabel.storage.store.interface import Store
@@ -34,6 +35,10 @@ _PASS_INTERVAL_COUNT = 10
 """A worker without a failure gets a pass after this many times `_RETRY_SECONDS`."""
 
 T = TypeVar("T")
+
+
+class _RewriteError(UnavailableError):
+    """A worker has answered, but its disk is full or has failed."""
 
 
 class _WorkerCopy:
@@ -63,8 +68,19 @@ class _WorkerCopy:
         await self._call(event_copy.EVENTS_WRITE_PATH, records, type(None))
 
     async def erase_records(self, records: Records) -> None:
-        path = event_copy.EVENTS_ERASE_PATH
-        await self._links.call(self._worker, path, records, type(None), TRANSFER_TIMEOUT_SECONDS)
+        """The erasures' markers come last, so that a pass repeats an unfinished rewrite."""
+        markers = {key: b"" for key in records if key.startswith(DONE_ERASURE_PREFIX)}
+        pages = {key: value for key, value in records.items() if key not in markers}
+        path, seconds = event_copy.EVENTS_ERASE_PATH, TRANSFER_TIMEOUT_SECONDS
+        if error := await self._links.call(self._worker, path, pages, str, seconds):
+            self.has_failed = True
+            raise _RewriteError(f"worker {self._worker} needs free space for an erasure: {error}")
+        await self.write_records(markers)
+
+    async def delete_records(self) -> None:
+        self.has_failed = True
+        path = event_copy.EVENTS_DELETE_PATH
+        await self._links.call(self._worker, path, None, type(None), TRANSFER_TIMEOUT_SECONDS)
 
     def send_commit(
         self, expected: Mapping[str, int], writes: log.Writes, needs_pass: bool
@@ -131,10 +147,29 @@ class EventReplicator:
             self._staged_pages.clear()
 
     async def erase_units(self, units: Sequence[int]) -> None:
-        """Remove the bodies of `units` from every worker. In turn, because each rewrites a file."""
+        """Remove the bodies of `units` from every worker. In turn, because each rewrites a file.
+
+        A worker that cannot rewrite its copy deletes it, but only once another one is complete.
+        One process at a time may call this.
+        """
         records = await read_erasure_records(self._store, units)
-        for worker in self._links.list_worker_names():
-            await self._get_copy(worker).erase_records(records)
+        copies = list(map(self._get_copy, self._links.list_worker_names()))
+        errors: dict[_WorkerCopy, _RewriteError] = {}
+        for copy in copies:
+            try:
+                await copy.erase_records(records)
+            except _RewriteError as error:
+                errors[copy] = error
+        if not errors:
+            return
+        for survivor in (copy for copy in copies if copy not in errors):
+            with contextlib.suppress(UnavailableError):
+                await survivor.passes.read()
+                break
+        else:
+            raise UnavailableError("; ".join(map(str, errors.values())))
+        for copy in errors:
+            await copy.delete_records()
 
     async def run_passes(self) -> NoReturn:
         intervals = itertools.cycle(range(_PASS_INTERVAL_COUNT))

@@ -20,6 +20,7 @@ from fedlabel.storage.node.files import PRIVATE_MODE, sync_directory
 
 EVENTS_WRITE_PATH = "/v1/events/write"
 EVENTS_ERASE_PATH = "/v1/events/erase"
+EVENTS_DELETE_PATH = "/v1/events/delete"
 EVENTS_MISSING_PATH = "/v1/events/missing"
 EVENTS_READ_PATH = "/v1/events/read"
 _READ_BYTES = 8 << 20
@@ -61,8 +62,11 @@ class EventDatabase:
         rows = ((key, _compute_checksum(key, value), value) for key, value in records.items())
         await self._run(lambda connection: connection.executemany(_UPSERT, rows))
 
-    async def erase_records(self, records: Records) -> None:
-        """Like `write_records`, and no file keeps the bytes of the former values."""
+    async def erase_records(self, records: Records) -> str:
+        """Like `write_records`, and no file keeps the bytes of the former values.
+
+        This needs free space. If the disk fails, keep all other records and return the error.
+        """
 
         def rewrite_files(connection: sqlite3.Connection) -> None:
             # `secure_delete` leaves the copies of cells that SQLite has moved between pages.
@@ -71,8 +75,13 @@ class EventDatabase:
         try:
             await self.write_records(records)
             await self._run(rewrite_files)
-        except UnavailableError:  # A full disk must not block an erasure. Servers refill the file.
-            await asyncio.wrap_future(self._executor.submit(self._delete_files))
+        except UnavailableError as error:
+            return str(error)
+        return ""
+
+    async def delete_records(self, _: None = None) -> None:
+        """Delete the whole copy, which needs no free space. The servers refill it."""
+        await asyncio.wrap_future(self._executor.submit(self._delete_files))
 
     async def find_missing(self, keys: list[str]) -> list[str]:
         query = "SELECT 1 FROM records WHERE key = ?"

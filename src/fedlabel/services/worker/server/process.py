@@ -81,6 +81,7 @@ def _create_recovery_routes(config: NodeConfig) -> list[web.RouteDef]:
     return [
         _create_route(event_copy.EVENTS_WRITE_PATH, event_copy.Records, events.write_records),
         _create_route(event_copy.EVENTS_ERASE_PATH, event_copy.Records, events.erase_records),
+        _create_route(event_copy.EVENTS_DELETE_PATH, type(None), events.delete_records),
         _create_route(event_copy.EVENTS_MISSING_PATH, list[str], events.find_missing),
         _create_route(event_copy.EVENTS_READ_PATH, str, events.read_records),
         _create_route(WATERMARK_PATH, Watermark, watermarks.exchange_watermark),
