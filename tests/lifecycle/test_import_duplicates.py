@@ -77,6 +77,7 @@ def test_import_detects_a_concurrent_change_of_its_duplicate_row(
         else:
             label = "normal" if write_kind == "import" else "hot_spot"
             await asyncio.to_thread(import_label, label)
+        return []
 
     import_label("hot_spot")
     assignment_id = client.find_label(frame_id=frame_id)["assignment_id"]

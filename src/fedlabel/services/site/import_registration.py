@@ -30,8 +30,11 @@ async def list_blocked_units(store: Store, participant: Participant) -> np.ndarr
     return np.concatenate(parts)
 
 
-async def register_import(services: SiteServices, frames: Sequence[Frame]) -> None:
-    """Record the units of `frames` on the workers, and refuse those whose spend is unknown."""
+async def register_import(services: SiteServices, frames: Sequence[Frame]) -> list[int]:
+    """Record the units of `frames` on the workers, and refuse those whose spend is unknown.
+
+    Return those that have expired, so that the ledger has no charges of them.
+    """
     units = await asyncio.to_thread(
         lambda: np.unique(np.fromiter((x.unit for x in frames), np.uint64))
     )
@@ -49,3 +52,4 @@ async def register_import(services: SiteServices, frames: Sequence[Frame]) -> No
             f"{frame.frame_id!r}, belong to groups that this site held before its "
             "last restore, and that may have spent their privacy budget"
         )
+    return list(units[(sequences > 0) & (sequences <= ledger.pins.sequences[0])].tolist())

@@ -164,10 +164,10 @@ class ImportApi(SiteApi):
         if not confirm:
             await check_against_model(services.models, services.queue, classes, rows)
         await services.participant.wait_for_punctual_round()
-        await register_import(services, [frame for frame, _ in new_rows])
+        expired_units = await register_import(services, [frame for frame, _ in new_rows])
         ledger = (await services.participant.log.refresh()).ledger
         accounts, now = ledger.labels, services.clock()
-        weights = ledger.get_import_weights(lookup.expired_units)
+        weights = ledger.get_import_weights(expired_units)
         source = source._replace(reduced_weights=weights, time=now)
         corrections = [
             Correction(item.assignment_id, label, account.name, now, frame)
