@@ -3,6 +3,7 @@
 import asyncio
 import dataclasses
 import itertools
+from unittest.mock import AsyncMock
 
 import numpy as np
 import pyarrow as pa
@@ -10,13 +11,19 @@ import pyarrow.parquet as pq
 import pytest
 
 from fedlabel.core import codec
+from fedlabel.core.accounts import PinnedSequences
+from fedlabel.core.ledger import Ledger
+from fedlabel.core.state import PublicState
 from fedlabel.errors import ConflictError, InvalidInputError, NotFoundError
 from fedlabel.services.site.erasure import Erasure
 from fedlabel.services.site.evaluation.held_out import read_held_out, remove_held_out_rows
 from fedlabel.services.site.frame_lookup import is_lookup_current, look_up_frames
+from fedlabel.services.site.held_out_identity import register_test_rows
+from fedlabel.services.site.import_registration import register_import
 from fedlabel.services.site.labels.events import Assignment, format_assignment_id
-from fedlabel.services.site.labels.tombstones import write_tombstones
+from fedlabel.services.site.labels.tombstones import create_empty_frame, write_tombstones
 from fedlabel.services.site.queue.picks import create_assignments
+from fedlabel.services.site.rounds.state import SiteState
 from fedlabel.services.worker.client.pool_client import open_worker_pool
 from fedlabel.services.worker.erased_units import DONE_ERASURE_PREFIX
 from fedlabel.services.worker.frame_registry import add_index_part
@@ -183,6 +190,8 @@ class ReferenceGroup:
     is_labeled: bool = False
     is_erased: bool = False
     is_expired: bool = False
+    is_registered: bool = False
+    """A test file had its frames while the pool did."""
 
     def get_label_count(self):
         return self.unit_count * (self.is_labeled and not self.is_erased)
@@ -190,17 +199,19 @@ class ReferenceGroup:
     def apply_operation(self, operation):
         """Return the count in the reply to `operation`, or the type of its error."""
         is_held, label_count = self.is_pooled or self.is_labeled, self.get_label_count()
-        if operation == "test":
-            return 0 if self.is_erased else FRAME_COUNT
+        is_unresolved = self.was_uploaded and not (is_held or self.is_registered)
         if operation == "erase":
-            self.is_erased |= is_held and self.is_group_known
+            self.is_erased |= (is_held or self.is_registered) and self.is_group_known
             return None if self.is_erased else NotFoundError
         if self.is_erased:
             return 0
         if operation == "id_import" and not is_held:
             return InvalidInputError
-        if operation == "import" and self.was_uploaded and not is_held:
+        if operation in ("import", "test") and is_unresolved:
             return ConflictError
+        if operation == "test":
+            self.is_registered |= self.is_pooled
+            return FRAME_COUNT
         self.unit_count = self.unit_count or (FRAME_COUNT if operation == "import" else 1)
         self.is_group_known |= operation in ("upload", "grouped_import")
         if operation == "upload":
@@ -223,7 +234,9 @@ def run_operation(client, path, index, operation):
         if operation == "upload":
             return client.upload_frames(path)["accepted_count"]
         if operation == "test":
-            return client.set_test_file(path)["test_row_count"]
+            row_count = client.set_test_file(path)["test_row_count"]
+            client.remove_test_file()  # A server would register later uploads at its own time.
+            return row_count
         if operation != "erase":
             return client.import_labels(path)["imported_count"]
         client.start_erasure(group_id=group_id)
@@ -245,40 +258,67 @@ async def expire_pool(config):
 
 
 @pytest.mark.parametrize(
-    "is_set_before_expiry",
+    ("seed", "order", "id_prefix"),
     [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="LEAK-22: an expired id has no group"
-            ),
-        ),
+        (7100, ["upload", "set", "expire"], ""),
+        (7101, ["upload", "expire", "refused"], ""),
+        (7102, ["set", "upload", "register", "expire"], ""),
+        (7103, ["upload", "set", "expire", "set"], "renamed/"),
+        (7104, ["upload", "expire", "refused"], "renamed/"),
+        (7105, ["upload", "set", "expire"], None),
     ],
 )
 def test_erasure_removes_expired_frames_from_a_test_file_without_groups(
-    running_cluster, client, tmp_path, is_set_before_expiry
+    running_cluster, client, tmp_path, seed, order, id_prefix
 ):
-    group_id = f"expired-{is_set_before_expiry}"
-    features = create_features(7100 + is_set_before_expiry, 3)
-    frame_ids, path = [f"{group_id}-{row}" for row in range(3)], tmp_path / "rows.csv"
-    client.upload_frames(write_table(path, features, frame_id=frame_ids, group_id=[group_id] * 3))
-    client.import_labels(f"frame_id,label\n{frame_ids[0]},normal\n".encode())
-    write_table(path, features, frame_id=frame_ids, label=["normal"] * 3)
-    if is_set_before_expiry:
-        client.set_test_file(path)
-    asyncio.run(expire_pool(get_server_config(running_cluster)))
-    if not is_set_before_expiry:
-        client.set_test_file(path)
+    """With an `id_prefix` of `None`, the test file has no ids."""
+    group_id, features = f"expired-{seed}", create_features(seed, 3)
+    frame_ids, config = (
+        [f"{group_id}-{row}" for row in range(3)],
+        get_server_config(running_cluster),
+    )
+    columns = {} if id_prefix is None else {"frame_id": [id_prefix + name for name in frame_ids]}
+    test_file = write_table(tmp_path / "test.csv", features, label=["normal"] * 3, **columns)
+    path = write_table(tmp_path / "rows.csv", features, frame_id=frame_ids, group_id=[group_id] * 3)
+
+    async def register_uploads():
+        async with (
+            open_store(config) as store,
+            open_worker_pool(config, store, FEATURE_COUNT) as pool,
+        ):
+            await register_test_rows(store, pool, await read_held_out(store))
 
     async def erase_rows():
         """Pass what an erasure finds once the workers have also deleted their unlisted files."""
-        async with open_store(get_server_config(running_cluster)) as store:
-            frame = Frame(hash_unit("", group_id), frame_ids[0], np.float32(features[0]))
-            await remove_held_out_rows(store, [frame])
+        async with open_store(config) as store:
+            await remove_held_out_rows(store, [create_empty_frame(hash_unit("", group_id))])
             return len((await read_held_out(store)).units)
 
+    client.remove_test_file()
+    for step in order:
+        if step == "upload":
+            client.upload_frames(path)
+        elif step == "set":
+            assert client.set_test_file(test_file)["test_row_count"] == 3
+        elif step == "refused":
+            with pytest.raises(ConflictError, match=r"3 rows.*group_id of their upload"):
+                client.set_test_file(test_file)
+            write_table(path, features, label=["normal"] * 3, group_id=[group_id] * 3, **columns)
+            assert client.set_test_file(path)["test_row_count"] == 3
+        else:
+            asyncio.run(expire_pool(config) if step == "expire" else register_uploads())
     assert asyncio.run(erase_rows()) == 0
+    client.start_erasure(group_id=group_id)
+
+
+async def test_import_knows_the_units_that_have_left_the_ledger():
+    """`Ledger.get_import_weights` lowers their weight, whatever ids their rows have."""
+    pins = PinnedSequences(np.array([3, 4]), np.array([5, 9]))
+    services = AsyncMock()
+    services.participant.log.refresh.return_value = SiteState(PublicState(), Ledger(pins))
+    services.pool.register_units.return_value = np.array([0, 1, 5, 6, 10])
+    frames = list(map(create_empty_frame, range(5)))
+    assert await register_import(services, frames) == [1, 2]
 
 
 def test_any_order_of_operations_matches_the_reference_model(running_cluster, client, tmp_path):
@@ -463,12 +503,7 @@ def test_group_erased_by_an_earlier_release_does_not_return(running_cluster, cli
     assert client.import_labels(path)["imported_count"] == 0
 
 
-NO_TOMBSTONES_XFAIL = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="LEAK-29: an earlier upload stored no tombstones"
-)
-
-
-@pytest.mark.parametrize("has_tombstones", [True, pytest.param(False, marks=NO_TOMBSTONES_XFAIL)])
+@pytest.mark.parametrize("has_tombstones", [True, False])
 def test_earlier_upload_to_an_erased_group_stays_out_of_a_test_file(
     running_cluster, client, tmp_path, monkeypatch, has_tombstones
 ):
@@ -493,4 +528,8 @@ def test_earlier_upload_to_an_erased_group_stays_out_of_a_test_file(
         monkeypatch.setattr(upload, "hash_tombstones", lambda fingerprints: fingerprints[:0])
     asyncio.run(upload_second_frame())
     write_table(path, features[1:], frame_id=frame_ids[1:], label=["normal"] * 2)
-    assert client.set_test_file(path)["test_row_count"] == 1
+    if has_tombstones:
+        assert client.set_test_file(path)["test_row_count"] == 1
+    else:
+        with pytest.raises(ConflictError, match=f"1 rows, such as frame_id '{frame_ids[1]}'"):
+            client.set_test_file(path)

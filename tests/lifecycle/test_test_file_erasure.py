@@ -1,7 +1,5 @@
 """Erasure of rows that only a present or a replaced test file holds."""
 
-import contextlib
-
 import numpy as np
 import pyarrow as pa
 import pytest
@@ -46,10 +44,11 @@ def test_erasure_reaches_present_and_replaced_test_rows(running_cluster):
     assert client.upload_frames(content)["accepted_count"] == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LEAK-31: the copy has another id")
 def test_erasure_by_a_test_files_group_id_leaves_no_copy_unnoticed(running_cluster):
     client = running_cluster.create_site_client("site_1")
     client.upload_frames(encode_rows(["poolpack"], 4))
     client.set_test_file(encode_rows(["aliaspack"], 4))
-    with contextlib.suppress(ConflictError):
-        assert client.start_erasure(group_id="aliaspack")["frame_count"] == 1
+    with pytest.raises(ConflictError, match="erase group_id 'poolpack' first"):
+        client.start_erasure(group_id="aliaspack")
+    assert client.start_erasure(group_id="poolpack")["frame_count"] == 1
+    assert client.get_quality()["test_row_count"] == 0

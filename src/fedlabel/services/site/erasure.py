@@ -17,7 +17,11 @@ from msgspec.structs import replace
 from fedlabel.core import codec
 from fedlabel.errors import FedlabelError, NotFoundError, UnavailableError
 from fedlabel.services.protocol.models import ModelRegistry
-from fedlabel.services.site.evaluation.held_out import read_held_out, remove_held_out_rows
+from fedlabel.services.site.evaluation.held_out import (
+    HeldOutSet,
+    read_held_out,
+    remove_held_out_rows,
+)
 from fedlabel.services.site.labels.assignments import read_assignments
 from fedlabel.services.site.labels.events import format_assignment_id
 from fedlabel.services.site.labels.guards import LAST_ERASURE_KEY
@@ -124,11 +128,11 @@ class Eraser:
         unit: int,
         operator: str,
         now: float,
-        check_test_frames: Callable[[list[str]], Awaitable[None]] | None = None,
+        check_test_frames: Callable[[HeldOutSet], Awaitable[None]] | None = None,
     ) -> Erasure:
         """Durably start erasing `unit`, unless that is under way.
 
-        If only the test file has `unit`, `check_test_frames` gets its frame ids, and may raise.
+        If only the test file has `unit`, `check_test_frames` gets its rows, and may raise.
         """
         if not await self._store.get(_format_key(OPEN_ERASURE_PREFIX, unit)):
             files, errors = await self._pool.locate_frames([unit])
@@ -137,9 +141,10 @@ class Eraser:
             if not (is_stored or await self._list_linked_units([unit], frames)):
                 held_out = await read_held_out(self._store)
                 test_rows = held_out.select_unit(unit)
-                if check_test_frames and test_rows.frame_ids:
-                    await check_test_frames(test_rows.frame_ids)
-                if unit not in held_out.index_rows().units and len(errors) < REPLICA_COUNT:
+                if check_test_frames and len(test_rows.units):
+                    await check_test_frames(test_rows)
+                indexes = held_out.index_rows(), await read_frame_index(self._store)
+                if all(unit not in item.units for item in indexes) and len(errors) < REPLICA_COUNT:
                     raise NotFoundError("this site holds no frame and no label with that id")
             await self._open_erasures([unit], frames, operator, now)
             await self._open_linked_erasures([unit], frames)

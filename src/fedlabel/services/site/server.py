@@ -28,6 +28,7 @@ from fedlabel.services.site.api.uploads import UploadApi
 from fedlabel.services.site.erasure import Eraser
 from fedlabel.services.site.evaluation.quality import QualityMonitor
 from fedlabel.services.site.evaluation.schedule import wait_for_round_end
+from fedlabel.services.site.held_out_identity import run_registrations
 from fedlabel.services.site.queue.labeling import LabelingQueue
 from fedlabel.services.site.rollback import GuardedStore, guard_store
 from fedlabel.services.site.rounds.entry_records import SiteIdentity
@@ -163,6 +164,9 @@ async def _serve_site(
         tasks.create_task(services.monitor.run_refreshes())
         wait_for_round = services.participant.wait_for_punctual_round
         tasks.create_task(services.eraser.run_erasures(services.release_frames, wait_for_round))
+        tasks.create_task(
+            run_registrations(store, services.pool, services.monitor.wait_for_round_end)
+        )
         tasks.create_task(prefetcher.run_passes())
         follow_log = services.participant.follow_log
         await run_periodically("following the site log", follow_log, _FOLLOW_LOG_SECONDS)

@@ -61,6 +61,10 @@ class FindQuery(msgspec.Struct, frozen=True, tag="find"):
     frame_ids: list[str]
 
 
+class VectorQuery(msgspec.Struct, frozen=True, tag="vector"):
+    vectors: np.ndarray
+
+
 class ScoreQuery(msgspec.Struct, frozen=True, tag="score"):
     """The result is `True` once the shard is scored, and `False` if it is still being encoded."""
 
@@ -86,6 +90,7 @@ SegmentQuery = (
     | SampleQuery
     | SampleScoresQuery
     | FindQuery
+    | VectorQuery
     | UnitFramesQuery
     | UnitHashesQuery
     | DefectQuery

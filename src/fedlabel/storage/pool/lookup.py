@@ -1,6 +1,6 @@
 """Reads of a shard that need no scorer."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 import msgspec
 import numpy as np
@@ -8,6 +8,7 @@ import numpy as np
 from fedlabel.storage.pool.hashing import (
     Domain,
     hash_text,
+    hash_vectors,
     hash_with_salt,
     match_sorted,
     sample_units,
@@ -15,6 +16,8 @@ from fedlabel.storage.pool.hashing import (
 from fedlabel.storage.pool.interface import Frame, PoolView
 from fedlabel.storage.pool.segment import Segment
 from fedlabel.storage.pool.text import TextColumn
+
+_HASHED_ROW_COUNT = 16_384
 
 
 class Probe(msgspec.Struct, frozen=True):
@@ -74,6 +77,21 @@ def find_frames(segments: Sequence[Segment], frame_ids: Sequence[str]) -> list[F
     for segment in segments:
         rows, _ = match_sorted(queries, hash_text(segment.frame_ids, Domain.FRAME_ID))
         frames += segment.list_frames(rows)
+    return frames
+
+
+def find_frames_by_vector(
+    segments: Sequence[Segment], vectors: np.ndarray, on_chunk: Callable[[], None]
+) -> list[Frame]:
+    """Return the stored frames whose features have one of the sorted hashes `vectors`."""
+    frames = []
+    for segment in segments:
+        for start in range(0, segment.row_count, _HASHED_ROW_COUNT):
+            on_chunk()
+            hashes = hash_vectors(segment.features[start : start + _HASHED_ROW_COUNT])
+            if len(rows := match_sorted(vectors, hashes)[0]):
+                frames += segment.list_frames(start + rows)
+        segment.release_pages()
     return frames
 
 

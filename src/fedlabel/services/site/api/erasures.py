@@ -6,11 +6,12 @@ from datetime import datetime
 from typing import Annotated
 
 import msgspec
+import numpy as np
 
 from fedlabel.errors import ConflictError, InvalidInputError, NotFoundError, UnavailableError
 from fedlabel.services.site.api.services import SiteApi
 from fedlabel.services.site.erasure import Erasure, ErasureStage
-from fedlabel.services.site.evaluation.held_out import read_held_out
+from fedlabel.services.site.evaluation.held_out import HeldOutSet, read_held_out
 from fedlabel.services.site.labels.assignments import find_by_frame_ids, read_assignments
 from fedlabel.services.site.labels.events import Assignment, format_assignment_id
 from fedlabel.services.web.accounts import Account
@@ -19,7 +20,9 @@ from fedlabel.services.web.endpoints import OPERATOR, endpoint
 from fedlabel.services.worker.erased_units import list_erased_units
 from fedlabel.services.worker.frame_registry import read_frame_index
 from fedlabel.storage.pool.frame_index import hash_frame_ids
-from fedlabel.storage.pool.hashing import hash_unit
+from fedlabel.storage.pool.hash_segment import NO_HASHES
+from fedlabel.storage.pool.hashing import hash_unit, hash_vectors
+from fedlabel.storage.pool.lookup import Probe
 
 ErasureId = Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{16}$")]
 
@@ -72,7 +75,9 @@ class ErasureApi(SiteApi):
         frames, is_complete = await self._services.pool.find_reachable_frames([frame_id])
         if not frames:
             assignments = await find_by_frame_ids(self._services.store, {frame_id})
-            assignments = assignments or await self._find_indexed_assignments([frame_id])
+            assignments = assignments or await self._find_indexed_assignments(
+                hash_frame_ids([frame_id])
+            )
             frames = [assignment.frame for assignment in assignments]
         if not frames and not is_complete:
             with contextlib.suppress(NotFoundError):
@@ -102,16 +107,22 @@ class ErasureApi(SiteApi):
                 "file; erase the whole group by its group_id"
             )
 
-    async def _check_test_frames(self, unit: int, frame_ids: list[str]) -> None:
-        """Raise if the site holds one of `frame_ids` outside `unit`, or a shard is unreachable."""
-        frames, is_complete = await self._services.pool.find_reachable_frames(frame_ids)
-        assignments = await find_by_frame_ids(self._services.store, set(frame_ids))
-        assignments += await self._find_indexed_assignments(frame_ids)
+    async def _check_test_frames(self, unit: int, rows: HeldOutSet) -> None:
+        """Raise if the site holds a frame of `rows` outside `unit`, or a shard is unreachable."""
+        pool, vectors = self._services.pool, np.unique(hash_vectors(rows.features))
+        frames, is_complete = await pool.find_reachable_frames(rows.frame_ids)
+        if is_complete and not frames:
+            is_uploaded = (await pool.probe_hashes(Probe(vectors, NO_HASHES))).is_known
+            if is_uploaded.any():
+                frames, is_complete = await pool.find_frames_by_vector(vectors[is_uploaded])
+        assignments = await find_by_frame_ids(self._services.store, set(rows.frame_ids))
+        fingerprints = np.concatenate([hash_frame_ids(rows.frame_ids), vectors])
+        assignments += await self._find_indexed_assignments(fingerprints)
         for frame in [*frames, *(item.frame for item in assignments if item.state != "erased")]:
             if frame.unit != unit:
                 field = "group_id" if frame.group_id else "frame_id"
                 raise ConflictError(
-                    "nothing was erased, because only the test file uses that group_id, and the "
+                    "nothing was erased, because only the test file uses that id, and the "
                     f"site holds its frames in another unit; erase {field} "
                     f"{frame.group_id or frame.frame_id!r} first, and then repeat this erasure "
                     "for any remaining test rows"
@@ -122,10 +133,10 @@ class ErasureApi(SiteApi):
                 "in an unreachable shard; start the site's workers and repeat the erasure"
             )
 
-    async def _find_indexed_assignments(self, frame_ids: list[str]) -> list[Assignment]:
+    async def _find_indexed_assignments(self, fingerprints: np.ndarray) -> list[Assignment]:
         """An import stores one frame of a group, and only indexes the others."""
         store = self._services.store
-        _, units = (await read_frame_index(store)).find_units(hash_frame_ids(frame_ids))
+        _, units = (await read_frame_index(store)).find_units(fingerprints)
         assignments = await read_assignments(store, list(map(format_assignment_id, units.tolist())))
         return [assignment for assignment in assignments if assignment.state != "erased"]
 

@@ -1,21 +1,22 @@
 """The site's quality report and its test file."""
 
+import asyncio
 import posixpath
 from typing import Annotated
 
 import numpy as np
 
-from fedlabel.errors import TooLargeError
+from fedlabel.errors import ConflictError, TooLargeError
 from fedlabel.services.site.api.imports import MAX_LABEL_FILE_BYTES, read_label_file
 from fedlabel.services.site.api.models import Threshold, get_local_version
 from fedlabel.services.site.api.services import SiteApi
 from fedlabel.services.site.evaluation.estimates import VersionEstimate
 from fedlabel.services.site.evaluation.held_out import HELD_OUT_KEY, HeldOutSet, write_held_out
 from fedlabel.services.site.evaluation.quality import QualityReport
-from fedlabel.services.site.frame_lookup import hash_batch, mask_erased_uploads
+from fedlabel.services.site.frame_lookup import hash_batch
+from fedlabel.services.site.held_out_identity import register_test_rows
 from fedlabel.services.web.bodies import SpooledBody
 from fedlabel.services.web.endpoints import OBSERVER, OPERATOR, Index, WritePolicy, endpoint
-from fedlabel.services.worker.erased_units import list_erased_units
 from fedlabel.storage.pool.hashing import hash_units, mix_bits
 from fedlabel.storage.pool.text import TextColumn
 from fedlabel.storage.tables.frames import FrameBatch
@@ -30,6 +31,26 @@ def _hash_directories(batch: FrameBatch, units: np.ndarray) -> np.ndarray:
     rows = zip(batch.frame_ids.to_pylist(), batch.image_uris.to_pylist(), strict=True)
     directories = [posixpath.dirname(uri) if uri == frame_id else "" for frame_id, uri in rows]
     return hash_units(units, TextColumn.from_strings(directories))
+
+
+def _create_rows(batch: FrameBatch, labels: list[int]) -> HeldOutSet:
+    hashes = hash_batch(batch)
+    units, is_ungrouped = hashes.units.copy(), hashes.units == hashes.frame_ids
+    if not batch.has_ids:
+        units[is_ungrouped] = mix_bits(units[is_ungrouped])  # A row number must match no id.
+    features, directories = batch.features.astype(np.float32), _hash_directories(batch, units)
+    frame_ids = batch.frame_ids.to_pylist() if batch.has_ids else []
+    return HeldOutSet(units, features, np.array(labels, np.int64), directories, frame_ids)
+
+
+def _describe_unresolved(batch: FrameBatch, is_unresolved: np.ndarray) -> str:
+    name = batch.frame_ids[int(is_unresolved.argmax())].as_py()
+    row = f"frame_id {name!r}" if batch.has_ids else f"row {name}"
+    return (
+        f"the test file was not set, because {is_unresolved.sum():,} rows, such as {row}, were "
+        "uploaded, and the site cannot find their groups any more, so an erasure would miss them. "
+        "Give them the frame_id and group_id of their upload, or remove them"
+    )
 
 
 class QualityApi(SiteApi):
@@ -59,33 +80,16 @@ class QualityApi(SiteApi):
         if batch.features.size > MAX_TEST_VALUE_COUNT:
             max_row_count = MAX_TEST_VALUE_COUNT // batch.features.shape[1]
             raise TooLargeError(f"a test file may have {max_row_count:,} rows, not {len(batch):,}")
-        units = await self._resolve_units(batch)
-        features, directories = batch.features.astype(np.float32), _hash_directories(batch, units)
-        frame_ids = batch.frame_ids.to_pylist() if batch.has_ids else []
-        held_out = HeldOutSet(units, features, np.array(labels, np.int64), directories, frame_ids)
-        if len(await list_erased_units(self._services.store)):
-            hashes, pool = hash_batch(batch), self._services.pool
-            is_erased = await mask_erased_uploads(pool, hashes.vectors)
-            if batch.has_ids:
-                is_erased |= await mask_erased_uploads(pool, hashes.frame_ids)
-            held_out = held_out.select_rows(~is_erased)
-        await write_held_out(self._services.store, held_out)
+        store, held_out = self._services.store, await asyncio.to_thread(_create_rows, batch, labels)
+        await self._services.participant.wait_for_punctual_round()  # Its load would show.
+        identities = await register_test_rows(store, self._services.pool, held_out)
+        if identities.is_unresolved.any():
+            raise ConflictError(_describe_unresolved(batch, identities.is_unresolved))
+        held_out = held_out.adopt_units(identities.index).select_rows(~identities.is_erased)
+        await write_held_out(store, held_out)
         return await self._services.monitor.refresh_report()
 
     @endpoint("DELETE", "/v1/quality/test-file", OPERATOR)
     async def remove_test_file(self) -> None:
         """Remove the test file, if there is one."""
         await write_held_out(self._services.store, HeldOutSet())
-
-    async def _resolve_units(self, batch: FrameBatch) -> np.ndarray:
-        """A row without `group_id` gets its pool frame's unit, which is unknown after expiry."""
-        hashes, frame_ids = hash_batch(batch), batch.frame_ids.to_pylist()
-        units, rows = hashes.units.copy(), np.flatnonzero(hashes.units == hashes.frame_ids)
-        if not batch.has_ids:
-            units[rows] = mix_bits(units[rows])  # Matches no id.
-        elif len(rows):
-            frames = await self._services.pool.find_frames([frame_ids[row] for row in rows])
-            pool_units = {frame.frame_id: frame.unit for frame in frames}
-            for row in rows:
-                units[row] = pool_units.get(frame_ids[row], units[row])
-        return units

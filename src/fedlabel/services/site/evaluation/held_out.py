@@ -62,6 +62,16 @@ class HeldOutSet(msgspec.Struct, frozen=True):
         units = np.concatenate([self.units, self.get_directory_units()])
         return merge_indexes([self.index_ids(), self.former_rows, FrameIndex(units, units)])
 
+    def adopt_units(self, index: FrameIndex) -> "HeldOutSet":
+        """Give each row without a group the unit that `index` has for its frame id."""
+        ids = self.index_ids()
+        rows, indexed_units = index.find_units(ids.fingerprints)
+        is_ungrouped, units = (ids.fingerprints == ids.units)[rows], self.units.copy()
+        units[rows[is_ungrouped]] = indexed_units[is_ungrouped]
+        directories = self.get_directory_units()
+        directories = np.where(directories == self.units, units, directories)
+        return msgspec.structs.replace(self, units=units, directory_units=directories)
+
     def select_unit(self, unit: int) -> "HeldOutSet":
         return self.select_rows((self.units == unit) | (self.get_directory_units() == unit))
 

@@ -104,7 +104,7 @@ class QualityMonitor:
         wait_for_round_end: Callable[[], Awaitable[None]] = lambda: asyncio.sleep(0),
     ) -> None:
         self._get_classes = get_classes
-        self._wait_for_round_end = wait_for_round_end
+        self.wait_for_round_end = wait_for_round_end
         self._store = store
         self._pool = pool
         self._models = ModelRegistry(store)
@@ -124,7 +124,7 @@ class QualityMonitor:
         self, version: int, threshold: float | None, includes_alone: bool = True
     ) -> VersionEstimate:
         """By default, use the thresholds that were approved with `version`, or else fitted ones."""
-        await self._wait_for_round_end()
+        await self.wait_for_round_end()
         classifier = await self._models.get_classifier(version)
         labeled = await read_labels(self._store, classifier.feature_count)
         model = await self._create_model(version, classifier, labeled, threshold)
@@ -135,7 +135,7 @@ class QualityMonitor:
             )
             for fold in range(FOLD_COUNT):
                 folds.append(await asyncio.to_thread(fit, fold))
-                await self._wait_for_round_end()  # The three fits can outlast a round's lead time.
+                await self.wait_for_round_end()  # The three fits can outlast a round's lead time.
         (estimate,), _ = await estimate_versions(
             self._pool, labeled, self._get_classes(), [model], fold_models=folds
         )
@@ -155,7 +155,7 @@ class QualityMonitor:
         return AlarmModel(version, classifier, thresholds)
 
     async def _compute_report(self) -> QualityReport:
-        await self._wait_for_round_end()
+        await self.wait_for_round_end()
         is_expired = self._requires_current_data or time.monotonic() >= self._expiry_time
         self._requires_current_data = False
         await self._add_missing_profile()

@@ -30,6 +30,7 @@ from fedlabel.services.worker.messages import (
     SampleQuery,
     SampleScoresQuery,
     UnitFramesQuery,
+    VectorQuery,
 )
 from fedlabel.services.worker.storage import SegmentStorage
 from fedlabel.services.worker.transport import BulkSender, create_session
@@ -143,11 +144,12 @@ class WorkerPool:
 
     async def find_reachable_frames(self, frame_ids: Sequence[str]) -> tuple[list[Frame], bool]:
         """Return the frames among `frame_ids` in reachable shards, and whether all shards are."""
-        manifest = await self._manifests.read()
-        queries = dict.fromkeys(range(manifest.shard_count), FindQuery(list(frame_ids)))
-        read = ShardRead(manifest.shard_count, queries, list[Frame])
-        results = await self._reader.read_shards(manifest, read)
-        return [frame for frames in results for frame in frames], not read.list_unanswered()
+        return await self._read_reachable_frames(FindQuery(list(frame_ids)))
+
+    async def find_frames_by_vector(self, vectors: np.ndarray) -> tuple[list[Frame], bool]:
+        """Like `find_reachable_frames`, for hashes of features. This reads the whole pool."""
+        query = VectorQuery(np.unique(vectors))
+        return await self._read_reachable_frames(query, is_long_running=True)
 
     async def list_unit_frames(self, units: np.ndarray) -> list[Frame]:
         """Return the stored frames of `units`. Every shard must be reachable."""
@@ -179,6 +181,17 @@ class WorkerPool:
         read = ShardRead(manifest.shard_count, queries, list[Frame])
         results = await self._reader.read_all_shards(manifest, read)
         return [frame for frames in results for frame in frames]
+
+    async def _read_reachable_frames(
+        self, query: Query, *, is_long_running: bool = False
+    ) -> tuple[list[Frame], bool]:
+        manifest = await self._manifests.read()
+        queries = dict.fromkeys(range(manifest.shard_count), query)
+        read = ShardRead(
+            manifest.shard_count, queries, list[Frame], is_long_running=is_long_running
+        )
+        results = await self._reader.read_shards(manifest, read)
+        return [frame for frames in results for frame in frames], not read.list_unanswered()
 
     async def _read_view(
         self, view: PoolView, query: Query, result_type: type[T], is_complete: bool

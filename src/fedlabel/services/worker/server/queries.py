@@ -18,7 +18,13 @@ from fedlabel.storage.pool.cache import EncodedCache
 from fedlabel.storage.pool.defect_ranking import bound_shard_units, rank_shard_frames
 from fedlabel.storage.pool.frame_index import hash_unit_frames
 from fedlabel.storage.pool.interface import ScanRequest
-from fedlabel.storage.pool.lookup import count_units, find_frames, list_unit_frames, sample_features
+from fedlabel.storage.pool.lookup import (
+    count_units,
+    find_frames,
+    find_frames_by_vector,
+    list_unit_frames,
+    sample_features,
+)
 from fedlabel.storage.pool.probe import probe_segments
 from fedlabel.storage.pool.scan import ShardScan, scan_shard
 from fedlabel.storage.pool.segment import Segment
@@ -28,7 +34,12 @@ _MAX_SMALL_PROBE_COUNT = 256
 CACHED_SCAN_COUNT = 3
 """One for each site server, because both prefetch the next round, and one for a defect search."""
 
-_SearchQuery = messages.DefectBoundsQuery | messages.DefectQuery | messages.SampleScoresQuery
+_SearchQuery = (
+    messages.DefectBoundsQuery
+    | messages.DefectQuery
+    | messages.SampleScoresQuery
+    | messages.VectorQuery
+)
 
 _logger = logging.getLogger(__name__)
 
@@ -59,6 +70,8 @@ def _query_segments(
             return score_shard_units(segments, request, on_chunk)
         case messages.FindQuery(frame_ids):
             return find_frames(segments, frame_ids)
+        case messages.VectorQuery(vectors):
+            return find_frames_by_vector(segments, vectors, on_chunk)
         case messages.DefectBoundsQuery(view, target, limit):
             return bound_shard_units(segments, view, target, limit, cache.find_frames, on_chunk)
         case messages.DefectQuery(view, target, shortlist, limit):
