@@ -143,7 +143,7 @@ async def test_site_that_is_restored_while_suspended_has_lost_no_step():
     await alliance.finish_queues(["b", "c", "d"])
     await run_round(alliance)
     ledger = site.participant.log.state.ledger
-    assert (ledger.retired_sequence, ledger.label_loss_index) == (0, 0)
+    assert (ledger.retired_sequence, ledger.lost_step_index) == (0, 0)
     await observer.check_spend(site)
 
 

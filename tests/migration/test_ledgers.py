@@ -9,12 +9,19 @@ from fedlabel.core.accounting import Purpose, charge_to_rho, compute_budgets, co
 from fedlabel.core.accounts import PinnedSequences, UnitAccounts
 from fedlabel.core.federation import PrivacySettings
 from fedlabel.core.ledger import Contribution, Ledger
+from fedlabel.core.state import PublicState
 from fedlabel.operations.backup.bulk_writes import delete_prefix
 from fedlabel.operations.backup.store import restore_store
 from fedlabel.operations.migration import format_3
-from fedlabel.operations.migration.ledger import compute_old_budgets, convert_ledger, decode_ledger
+from fedlabel.operations.migration.ledger import (
+    bound_lost_steps,
+    compute_old_budgets,
+    convert_ledger,
+    decode_ledger,
+)
 from fedlabel.operations.migration.old_log import decode_fields, find_old_log
 from fedlabel.operations.migration.replicas import migrate_ledger_files
+from fedlabel.services.site.ledger_recovery import has_lost_label_steps
 from fedlabel.services.site.rounds.reports import create_privacy_report
 from fedlabel.services.worker.ledger_replica import LedgerFiles
 from fedlabel.storage.node.checked_files import write_checked_file
@@ -105,6 +112,23 @@ def test_import_of_a_unit_that_expired_under_the_old_budgets_stays_within_the_ca
     training_share = budgets[Purpose.TRAINING] / sum(budgets.values())
     assert (0.12 + 0.26 + expired**2 * training_share <= 1) == has_spent
     assert other == 1
+
+
+@pytest.mark.parametrize(
+    ("fields", "last_uncertain_index"),
+    [
+        ({}, -1),
+        ({"retired_sequence": 3}, 9),
+        ({"retired_sequence": 3, "label_loss_index": None}, 9),
+        ({"retired_sequence": 3, "label_loss_index": 0}, -1),
+        ({"retired_sequence": 3, "label_loss_index": 5}, 4),
+    ],
+)
+def test_label_steps_that_an_old_restore_may_have_lost_stay_lost(fields, last_uncertain_index):
+    ledger = bound_lost_steps(decode_ledger(fields)[0], next_index=9)
+    for index in range(12):
+        is_lost = has_lost_label_steps(ledger, PublicState(next_index=index))
+        assert is_lost == (index <= last_uncertain_index)
 
 
 def test_report_of_a_full_old_ledger_is_the_cap():

@@ -5,6 +5,7 @@ from types import SimpleNamespace
 import pytest
 
 from fedlabel.core import codec
+from fedlabel.operations.migration.account_files import migrate_account_file
 from fedlabel.storage.node.accounts import AccountFile, AccountTable
 from fedlabel.storage.node.checked_files import read_checked_file
 from fedlabel.storage.node.config import InitialToken, hash_token
@@ -32,5 +33,7 @@ async def test_a_flipped_bit_is_repaired_and_does_not_spread(config, tmp_path):
 async def test_a_file_without_a_checksum_is_migrated(config, tmp_path):
     path = tmp_path / "accounts.bin"
     path.write_bytes(codec.encode(TABLE))
+    for _ in range(2):
+        migrate_account_file(config)
     assert await AccountFile(config).exchange_table(AccountTable()) == TABLE
     assert read_checked_file(path, AccountTable) == TABLE

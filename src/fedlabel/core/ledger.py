@@ -65,7 +65,7 @@ class Ledger(msgspec.Struct, frozen=True):
     """Units up to this sequence are never used again, because a restore lost their spend."""
     lost_tail_charge: tuple[int, int] = (-1, 0)
     """A round, and what any unit may have paid in lost steps. It expires with that round's pool."""
-    label_loss_index: int | None = None
+    lost_step_index: int = 0
     """Label steps before this entry may be missing. Each restore that loses a step sets it."""
     first_retained_version: int = 0
     """Labels that entered an earlier version have left `labels`."""

@@ -7,6 +7,7 @@ from collections.abc import Iterable, Sequence
 from msgspec.structs import replace
 
 from fedlabel.core import codec
+from fedlabel.operations.migration.account_files import migrate_account_file
 from fedlabel.storage.node.accounts import (
     ACCOUNTS_KEY,
     FALLBACK_ACCOUNTS_KEY,
@@ -21,6 +22,11 @@ from fedlabel.storage.store.interface import Store
 async def read_account_table(store: Store) -> AccountTable:
     item = await store.get(ACCOUNTS_KEY)
     return codec.decode(item.value, AccountTable) if item else AccountTable()
+
+
+def _read_account_file(config: NodeConfig) -> AccountTable:
+    migrate_account_file(config)  # The node may not have run since an upgrade.
+    return AccountFile(config).table
 
 
 def _merge_worker_copies(
@@ -46,7 +52,7 @@ async def recover_accounts(
 ) -> str | None:
     """Merge all copies into `store`. If they may be old, revoke all tokens and return a new one."""
     table = AccountTable(key_id=config.key_id)
-    for copy in [await read_account_table(store), *copies, AccountFile(config).table]:
+    for copy in [await read_account_table(store), *copies, _read_account_file(config)]:
         table = table.merge_table(copy)
     table, token = _merge_worker_copies(table, worker_copies, config.initial_tokens), None
     if not (are_copies_current or config.is_local_cluster):
@@ -59,7 +65,7 @@ async def recover_coordinator_accounts(
     configs: Sequence[NodeConfig], store: Store, are_copies_current: bool
 ) -> str | None:
     """Like `recover_accounts`. No token is accepted until the copies on other hosts are merged."""
-    config, copies = configs[0], {item.name: AccountFile(item).table for item in configs}
+    config, copies = configs[0], {item.name: _read_account_file(item) for item in configs}
     token = await recover_accounts(config, store, copies.values(), are_copies_current)
     names = [name for name, table in copies.items() if table == AccountTable()]
     value = None if token or config.is_local_cluster else codec.encode(names)

@@ -17,6 +17,7 @@ from fedlabel.operations.migration.format_1_public import OldPublicState
 from fedlabel.operations.migration.ledger import (
     COUNT_DELTA_SHARE,
     COUNT_PERCENTAGE,
+    UNKNOWN_INDEX,
     compute_old_budgets,
 )
 from fedlabel.operations.migration.old_log import OldLog, decode_value
@@ -100,6 +101,7 @@ def _convert_ledger(old: OldSiteState, public: PublicState, labeled: list[Assign
     ledger = Ledger(
         pins=old.pins,
         retired_sequence=old.retired_sequence,
+        lost_step_index=UNKNOWN_INDEX,
         units=_convert_search_charges(old, budgets, spent),
         # Release 0.1.0 omitted from its report what a restore had lost.
         max_charges=budgets if old.retired_sequence else _convert_max_charges(old, budgets),

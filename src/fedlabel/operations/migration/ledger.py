@@ -25,6 +25,8 @@ from fedlabel.services.worker.ledger_replica import LedgerReplica
 COUNT_PERCENTAGE = 26
 COUNT_DELTA_SHARE = 0.15
 """Counts that were charged that percentage of the cap have also spent this share of delta."""
+UNKNOWN_INDEX = -1
+"""The `lost_step_index` of a release before 0.3.0, which did not record it."""
 _OLD_PERCENTAGES = {
     Purpose.STATISTICS: (12,),
     Purpose.TAILS: (22,),
@@ -62,7 +64,16 @@ def decode_ledger(fields: dict[str, Any]) -> tuple[Ledger, Contribution]:
     if slot_charge := sum(charges.pop(name, 0) for name in _MERGED_PURPOSES):
         charges[Purpose.SLOTS.value] = slot_charge
     reserved = convert_fields(fields.get("reserved", {}), Contribution)
-    return convert_fields(fields | {"max_charges": charges}, Ledger), reserved
+    index = fields.get("lost_step_index", fields.get("label_loss_index"))
+    changes = {"max_charges": charges, "lost_step_index": UNKNOWN_INDEX if index is None else index}
+    return convert_fields(fields | changes, Ledger), reserved
+
+
+def bound_lost_steps(ledger: Ledger, next_index: int) -> Ledger:
+    """A restore that has retired the pool may have lost any label step up to `next_index`."""
+    if ledger.lost_step_index != UNKNOWN_INDEX:
+        return ledger
+    return replace(ledger, lost_step_index=next_index + 1 if ledger.retired_sequence else 0)
 
 
 def convert_ledger(
@@ -127,5 +138,6 @@ def convert_replica(parts: Sequence[dict[str, Any]], settings: PrivacySettings) 
     replica = functools.reduce(LedgerReplica.apply_changes, replicas)
     if not is_old_replica(parts[-1]):
         return replica
-    ledger = convert_ledger(replica.ledger, reserved, replica.position[1], settings)
+    ledger = bound_lost_steps(replica.ledger, replica.position[0])
+    ledger = convert_ledger(ledger, reserved, replica.position[1], settings)
     return replace(replica, ledger=ledger)

@@ -1,4 +1,4 @@
-"""Migrates a worker's ledger replica before the worker serves it."""
+"""Migrates a worker's ledger replica and account file before the worker serves them."""
 
 import logging
 from collections.abc import Callable
@@ -6,6 +6,7 @@ from pathlib import Path
 
 from fedlabel.core.federation import Federation
 from fedlabel.errors import FedlabelError
+from fedlabel.operations.migration.account_files import migrate_account_file
 from fedlabel.operations.migration.ledger import convert_replica, is_old_replica
 from fedlabel.services.worker.server.process import run_worker
 from fedlabel.storage.node.checked_files import read_checked_file, write_checked_file
@@ -26,6 +27,7 @@ def migrate_ledger_files(data_directory: Path, get_federation: Callable[[], Fede
 
 
 async def run_migrating_worker(config: NodeConfig) -> None:
+    migrate_account_file(config)
     try:
         migrate_ledger_files(config.data_directory, lambda: watch_federation(config)())
     except (FedlabelError, OSError) as error:  # The next round replaces the replica.

@@ -2,6 +2,7 @@
 
 import asyncio
 
+from fedlabel.operations.migration.account_files import migrate_account_file
 from fedlabel.operations.migration.stores import migrate_alliance_store, migrate_site_store
 from fedlabel.services.coordinator.server import run_coordinator
 from fedlabel.services.site.server import run_site_server
@@ -21,6 +22,7 @@ async def run_migrating_server(config: NodeConfig) -> None:
                 await migrate_alliance_store(store)
         migration.cancel()
 
+    migrate_account_file(config)
     migration = asyncio.create_task(run_periodically("migration", migrate_store, _RETRY_SECONDS))
     try:
         await (run_site_server if config.site else run_coordinator)(config)

@@ -15,7 +15,7 @@ from fedlabel.learning.settings import compute_learner_settings
 from fedlabel.operations.migration.format_3 import OldPublicState, OldSiteState, decode_public_state
 from fedlabel.operations.migration.labeling import create_upgrade_slots
 from fedlabel.operations.migration.learner import convert_classifier, convert_learner_state
-from fedlabel.operations.migration.ledger import convert_ledger
+from fedlabel.operations.migration.ledger import bound_lost_steps, convert_ledger
 from fedlabel.operations.migration.old_log import decode_fields
 from fedlabel.services.coordinator.exchange import MAX_MISSING_ENTRY_COUNT
 from fedlabel.services.site.rounds.state import SiteState
@@ -92,7 +92,8 @@ def convert_site_state(
     if public.federation is None:
         return state
     privacy = public.federation.privacy
-    ledger = convert_ledger(state.ledger, old.reserved, public.round_index, privacy)
+    ledger = bound_lost_steps(state.ledger, public.next_index)
+    ledger = convert_ledger(ledger, old.reserved, public.round_index, privacy)
     if len(weights.units):  # What a reduced weight saves has paid for the unit's other effects.
         budget = compute_budgets(privacy)[Purpose.TRAINING]
         ledger = ledger.raise_max_charge(Purpose.TRAINING, budget)

@@ -42,9 +42,7 @@ def charge_lost_steps(
 
 def has_lost_label_steps(ledger: Ledger, start: PublicState) -> bool:
     """Return whether an earlier restore may have lost label steps that follow `start`."""
-    if ledger.label_loss_index is None:  # Releases before 0.3.0 did not record it.
-        return ledger.retired_sequence > 0
-    return ledger.label_loss_index > start.next_index
+    return ledger.lost_step_index > start.next_index
 
 
 async def recover_ledger(
@@ -186,13 +184,12 @@ async def _recover_labels(
             [] if has_all_corrections or has_all_accounts else backup.restore.unlabeled_ids
         )
         await retire_units(store, np.union1d(parse_units(unlabeled_ids), labels.units[is_spent]))
-    loss_index = ledger.label_loss_index or 0
-    is_unknown = ledger.label_loss_index is None and newest.ledger.retired_sequence
-    if is_unknown or newest.label_bounds != get_label_bounds(current):
+    loss_index = ledger.lost_step_index
+    if newest.label_bounds != get_label_bounds(current):
         loss_index = max(loss_index, current.next_index)
     return replace(
         ledger,
         labels=labels.select_rows(labels.versions >= ledger.first_retained_version),
         imported_units=np.union1d(ledger.imported_units, used_units),
-        label_loss_index=loss_index if is_attested else current.next_index + 1,
+        lost_step_index=loss_index if is_attested else current.next_index + 1,
     )

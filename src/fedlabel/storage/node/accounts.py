@@ -2,10 +2,10 @@
 
 import asyncio
 import logging
+from pathlib import Path
 
 import msgspec
 
-from fedlabel.core import codec
 from fedlabel.errors import FormatError
 from fedlabel.storage.node.checked_files import read_checked_file, write_checked_file
 from fedlabel.storage.node.config import InitialToken, NodeConfig
@@ -52,30 +52,28 @@ class AccountTable(msgspec.Struct, frozen=True):
         return [item for item in accounts if item.token_hash not in self.revoked_hashes]
 
 
+def get_account_path(config: NodeConfig) -> Path:
+    """A local cluster keeps the file outside the simulated disk, like its tokens."""
+    directory = config.config_file.parent if config.is_local_cluster else config.data_directory
+    return directory / "accounts.bin"
+
+
 class AccountFile:
-    """One node's copy. A local cluster keeps it outside the simulated disk, like its tokens."""
+    """One node's copy."""
 
     def __init__(self, config: NodeConfig) -> None:
-        directory = config.config_file.parent if config.is_local_cluster else config.data_directory
-        self._path = directory / "accounts.bin"
+        self._path = get_account_path(config)
         self._lock = asyncio.Lock()
         self._stored: AccountTable | None = None
         self.table = AccountTable()
         try:
-            self._read_file()
+            self.table = self._stored = read_checked_file(self._path, AccountTable)
         except FileNotFoundError:
             self._stored = self.table
         except (OSError, FormatError) as error:
             _logger.warning(
                 "%s is damaged, and other copies will replace it: %s", self._path, error
             )
-
-    def _read_file(self) -> None:
-        try:
-            self.table = self._stored = read_checked_file(self._path, AccountTable)
-        except FormatError:
-            # Up to store format 3 the file had no checksum. The first exchange rewrites it.
-            self.table = codec.decode(self._path.read_bytes(), AccountTable)
 
     async def exchange_table(self, table: AccountTable) -> AccountTable:
         """Store and return the merge of `table` and this copy."""
