@@ -111,3 +111,15 @@ async def test_restored_site_cannot_exceed_the_allowance_of_the_day(lost_claims,
     later_count = await count_claims_of_a_day(alliance, site)
     assert 0 < lost_count <= allowance - later_count
     assert later_count or get_ledger(site).retired_sequence
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="STALL-145: the slots are dropped")
+async def test_experts_get_the_unclaimed_frames_after_a_restore():
+    """The last claims may be lost, so a kept slot could show its frame a second time."""
+    alliance, _, site = await start_scheduled_alliance()
+    await run_round(alliance)
+    queued, _ = await site.queue.list_assignments()
+    if not queued:
+        pytest.fail("the round has queued no frame")
+    await restore_and_rejoin(alliance, site, await create_backup(site), None)
+    assert await label_queue(site)
