@@ -503,12 +503,26 @@ def test_group_erased_by_an_earlier_release_does_not_return(running_cluster, cli
     assert client.import_labels(path)["imported_count"] == 0
 
 
-@pytest.mark.parametrize("has_tombstones", [True, False])
+NO_TOMBSTONES_XFAIL = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="LEAK-29: an earlier upload stored no tombstones"
+)
+
+
+@pytest.mark.parametrize(
+    ("has_tombstones", "has_other_group"),
+    [
+        (True, False),
+        (True, True),
+        (False, False),
+        pytest.param(False, True, marks=NO_TOMBSTONES_XFAIL),
+    ],
+)
 def test_earlier_upload_to_an_erased_group_stays_out_of_a_test_file(
-    running_cluster, client, tmp_path, monkeypatch, has_tombstones
+    running_cluster, client, tmp_path, monkeypatch, has_tombstones, has_other_group
 ):
-    path, features = tmp_path / "rows.csv", create_features(7450 + has_tombstones, 3)
-    group_id, *frame_ids = (f"earlier-{has_tombstones}-{index}" for index in range(4))
+    seed = 7450 + has_tombstones + 2 * has_other_group
+    path, features = tmp_path / "rows.csv", create_features(seed, 3)
+    group_id, *frame_ids = (f"earlier-{seed}-{index}" for index in range(4))
 
     async def upload_second_frame():
         config = get_server_config(running_cluster)
@@ -527,8 +541,10 @@ def test_earlier_upload_to_an_erased_group_stays_out_of_a_test_file(
     if not has_tombstones:
         monkeypatch.setattr(upload, "hash_tombstones", lambda fingerprints: fingerprints[:0])
     asyncio.run(upload_second_frame())
-    write_table(path, features[1:], frame_id=frame_ids[1:], label=["normal"] * 2)
-    if has_tombstones:
+    columns = {"frame_id": frame_ids[1:], "group_id": [f"other-{seed}" * has_other_group] * 2}
+    client.upload_frames(write_table(path, features[2:], **{k: v[1:] for k, v in columns.items()}))
+    write_table(path, features[1:], label=["normal"] * 2, **columns)
+    if has_tombstones or has_other_group:
         assert client.set_test_file(path)["test_row_count"] == 1
     else:
         with pytest.raises(ConflictError, match=f"1 rows, such as frame_id '{frame_ids[1]}'"):

@@ -1,10 +1,15 @@
 """Erasure of rows that only a present or a replaced test file holds."""
 
+import asyncio
+
 import numpy as np
 import pyarrow as pa
 import pytest
 
 from fedlabel.errors import ConflictError, NotFoundError
+from fedlabel.services.site.evaluation.held_out import HELD_OUT_KEY
+from fedlabel.storage.node.config import Role
+from fedlabel.storage.store.etcd import open_store
 from fedlabel.storage.tables.frames import FrameBatch
 from tests.support.cluster import FEATURE_COUNT, wait_until
 from tests.support.sites import find_files
@@ -52,3 +57,17 @@ def test_erasure_by_a_test_files_group_id_leaves_no_copy_unnoticed(running_clust
         client.start_erasure(group_id="aliaspack")
     assert client.start_erasure(group_id="poolpack")["frame_count"] == 1
     assert client.get_quality()["test_row_count"] == 0
+
+
+@pytest.mark.xfail(strict=True, raises=NotFoundError, reason="LEAK-39: the file has left no hashes")
+def test_erasure_knows_a_test_file_that_an_earlier_release_replaced(running_cluster):
+    client = running_cluster.create_site_client("site_2")
+    config = running_cluster.configs[running_cluster.find_nodes(Role.SITE_SERVER, "site_2")[0]]
+
+    async def remove_without_hashes():
+        async with open_store(config) as store:
+            await store.commit({}, {HELD_OUT_KEY: None})
+
+    client.set_test_file(encode_rows(["oldpack"], 5))
+    asyncio.run(remove_without_hashes())
+    client.start_erasure(group_id="oldpack")
