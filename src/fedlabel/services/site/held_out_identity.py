@@ -28,7 +28,7 @@ _POLL_SECONDS = 600.0
 
 
 class RowIdentities(NamedTuple):
-    index: FrameIndex
+    registry: FrameIndex
     """The frame registry, with the rows' frames."""
     is_erased: np.ndarray
     """Whether the row's frame was uploaded to a unit after its erasure."""
@@ -64,7 +64,7 @@ async def register_test_rows(store: Store, pool: WorkerPool, rows: HeldOutSet) -
     if len(missing_vectors := vectors[mask_unresolved() & is_uploaded[1]]):
         frames, _ = await pool.find_frames_by_vector(missing_vectors)
         index = await add_frames(build_index(frames))
-    return RowIdentities(index, is_erased, mask_unresolved())
+    return RowIdentities(index, np.asarray(is_erased), mask_unresolved())
 
 
 async def run_registrations(

@@ -85,7 +85,7 @@ class QualityApi(SiteApi):
         identities = await register_test_rows(store, self._services.pool, held_out)
         if identities.is_unresolved.any():
             raise ConflictError(_describe_unresolved(batch, identities.is_unresolved))
-        held_out = held_out.adopt_units(identities.index).select_rows(~identities.is_erased)
+        held_out = held_out.adopt_units(identities.registry).select_rows(~identities.is_erased)
         await write_held_out(store, held_out)
         return await self._services.monitor.refresh_report()
 
