@@ -14,7 +14,7 @@ import psutil
 
 from benchmarks.hosts.layout import directory_argument, get_clock_file
 from benchmarks.hosts.timetable import sleep_until, timetable_options
-from fedlabel.errors import NotFoundError
+from fedlabel.errors import FedlabelError, NotFoundError
 from fedlabel.operations.cluster.local import LocalCluster
 from fedlabel.services.site.rounds.state import open_site_log
 from fedlabel.storage.node.clock import write_clock_file
@@ -49,6 +49,15 @@ def run_clock(directory, host, timetable):
         time.sleep(CLOCK_STEP_SECONDS)
 
 
+def wait_for_end(schedule, round_index):
+    """Return the time of the delivery, or that at which a fault has aborted the round."""
+    try:
+        return schedule.wait_for_delivery(round_index)
+    except FedlabelError as error:
+        print_event("error", round_index, error)
+        return time.time()
+
+
 @main.command("time")
 @directory_argument
 @click.argument("end_time", type=float)
@@ -80,7 +89,7 @@ def time_rounds(directory, end_time, interface, timetable):
             wait_for_start(index)
             byte_count = count_sent_bytes()
             real_tick = timetable.get_real_tick(timetable.find_tick_index(time.time()))
-            delivery_time, summary = schedule.wait_for_delivery(index), read_round(index)
+            delivery_time, summary = wait_for_end(schedule, index), read_round(index)
             outcome = summary["model_version"], summary["releases_picks"]
             times = f"{real_tick:.3f}", f"{delivery_time - real_tick:.3f}"
             print_event("round", index, *times, *outcome, count_sent_bytes() - byte_count)
