@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+import math
 from collections import Counter
 from unittest import mock
 
@@ -12,10 +13,11 @@ import pytest
 from fedlabel.core.accounting import FULL_WEIGHT, MAX_FILLER_WEIGHT
 from fedlabel.core.federation import SECONDS_PER_DAY, Shift
 from fedlabel.core.mechanisms.draw import DrawQuery
-from fedlabel.errors import EarlyClaimError
+from fedlabel.errors import EarlyClaimError, UnavailableError
 from fedlabel.learning import planner
 from fedlabel.learning.calendars import get_frame_seconds
 from fedlabel.operations.backup.bulk_writes import delete_prefix
+from fedlabel.services.site import import_registration
 from fedlabel.services.site.queue.picks import cancel_unanswered_picks
 from fedlabel.services.site.rounds import request_timer, round_outputs
 from fedlabel.services.site.rounds.reports import read_status
@@ -267,7 +269,7 @@ async def test_import_skips_discarded_and_queued_units_and_labels_an_open_frame(
 
 
 @pytest.mark.parametrize("is_aborted", [False, True])
-async def test_units_of_a_pending_draw_are_blocked_until_it_is_aborted(is_aborted):
+async def test_import_waits_for_the_outcome_of_a_pending_draw(is_aborted, monkeypatch):
     alliance, site, _ = await open_batch()
     await alliance.finish_queues()
     await alliance.run_next_round()
@@ -278,14 +280,18 @@ async def test_units_of_a_pending_draw_are_blocked_until_it_is_aborted(is_aborte
     alliance.cut_off("b", DrawQuery)
     blocked_round = await alliance.start_blocked_round()
     units = site.participant.log.state.ledger.pending_draw.units.tolist()
-    assert (await import_units(site, units)).imported_count == 0
+    monkeypatch.setattr(import_registration, "_DRAW_TIMEOUT_SECONDS", 0)
+    with pytest.raises(UnavailableError, match="neither committed nor aborted"):
+        await import_units(site, [1])
+    monkeypatch.setattr(import_registration, "_DRAW_TIMEOUT_SECONDS", math.inf)
+    waiting_import = asyncio.create_task(import_units(site, units))
     if is_aborted:
         await alliance.rounds.request_abort(site.participant.log.state.public.round_index)
         while alliance.driver.log.state.round:
             await asyncio.sleep(0.01)
     alliance.intercept = None
     assert (await blocked_round).releases_picks != is_aborted
-    assert (await import_units(site, units)).imported_count == is_aborted * len(units)
+    assert (await waiting_import).imported_count == is_aborted * len(units)
 
 
 async def test_continuous_imports_never_make_a_site_repeat_its_draw(monkeypatch):

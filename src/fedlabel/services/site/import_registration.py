@@ -9,8 +9,31 @@ from fedlabel.errors import ConflictError, UnavailableError
 from fedlabel.services.site.api.services import SiteServices
 from fedlabel.services.site.labels.log import read_index
 from fedlabel.services.site.rounds.participant import Participant
+from fedlabel.services.site.rounds.state import SiteState
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.store.interface import Store
+
+_DRAW_TIMEOUT_SECONDS = 10.0
+_POLL_SECONDS = 0.05
+
+
+async def _wait_for_draw_outcome(participant: Participant) -> SiteState:
+    """Return a state without a pending padded draw.
+
+    No unit pays for the noisy counts of an aborted draw, so its units must not affect an import.
+    """
+    get_time = asyncio.get_running_loop().time
+    deadline = get_time() + _DRAW_TIMEOUT_SECONDS
+    while True:
+        state = await participant.log.refresh()
+        if not ((draw := state.ledger.pending_draw) and draw.is_padded):
+            return state
+        if get_time() >= deadline:
+            raise UnavailableError(
+                f"nothing was imported, because the draw of round {state.public.round_index} is "
+                "neither committed nor aborted; repeat the import once that round has ended"
+            )
+        await asyncio.sleep(_POLL_SECONDS)
 
 
 async def list_blocked_units(store: Store, participant: Participant) -> np.ndarray:
@@ -19,12 +42,9 @@ async def list_blocked_units(store: Store, participant: Participant) -> np.ndarr
     A discarded unit has paid its training budget for its effect on other labels. A label for an
     unclaimed slot would make it a blank, and so change when the experts reach the later slots.
     """
-    state = await participant.log.refresh()
-    reduced, draw = state.ledger.reduced_weights, state.ledger.pending_draw
-    parts = [
-        reduced.units[reduced.weights == 0],
-        *([draw.units] if draw and draw.is_padded else []),
-    ]
+    state = await _wait_for_draw_outcome(participant)
+    reduced = state.ledger.reduced_weights
+    parts = [reduced.units[reduced.weights == 0]]
     if state.public.batch.padding != "none":
         parts.append((await read_index(store)).table.list_units("queued"))
     return np.concatenate(parts)

@@ -161,10 +161,12 @@ class RequestApi(SiteApi):
 
 
 def _find_pool_limits(state: SiteState, site_name: str) -> tuple[int, np.ndarray]:
-    """Return the first upload that draws can read, and the units that they cannot."""
+    """Return the first upload that draws can read, and the units that they cannot.
+
+    A pending draw's units are not among those, since no unit pays for it if it is aborted.
+    """
     public, ledger = state.public, state.ledger
     if public.federation is None or site_name not in public.federation.site_names:
         return ledger.retired_sequence + 1, NO_HASHES
     first_sequence, _ = ledger.get_sequence_range(public, site_name, ConfirmationQuery())
-    pending_units = ledger.pending_draw.units if ledger.pending_draw else NO_HASHES
-    return first_sequence, np.append(ledger.list_excluded_units(public), pending_units)
+    return first_sequence, ledger.list_excluded_units(public)

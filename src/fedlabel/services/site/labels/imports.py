@@ -97,7 +97,7 @@ class ImportSource(NamedTuple):
     duplicate_rows: Mapping[str, tuple[Frame, int]] = {}
     """By assignment id, the rows that agreed with a stored answer when they were resolved."""
     list_blocked_units: Callable[[], Awaitable[np.ndarray]] | None = None
-    """Returns the drawn units that must get no label by an import."""
+    """Returns the drawn units that must get no label by an import, once no draw is pending."""
     reduced_weights: ReducedWeights = ReducedWeights()
     """Those of the ledger, which outlasts the assignments that a restore has lost."""
     time: float = 0.0
