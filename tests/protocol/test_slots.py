@@ -14,7 +14,7 @@ from fedlabel.core.accounting import FULL_WEIGHT, MAX_FILLER_WEIGHT
 from fedlabel.core.federation import SECONDS_PER_DAY, Shift
 from fedlabel.core.mechanisms.draw import DrawQuery
 from fedlabel.errors import EarlyClaimError, UnavailableError
-from fedlabel.learning import planner
+from fedlabel.learning import planner, slot_plans
 from fedlabel.learning.calendars import get_frame_seconds
 from fedlabel.operations.backup.bulk_writes import delete_prefix
 from fedlabel.services.site import import_registration
@@ -153,7 +153,7 @@ async def test_teams_on_call_get_picks_and_a_model_in_every_common_round():
         summaries.append(await alliance.run_next_round())
     assert [item.model_version for item in summaries] == [*range(2, 18), None]
     assert [item.releases_picks for item in summaries] == [True] * 15 + [False] * 2
-    assert 400 < len(await list_assignments(alliance)) <= 900
+    assert 240 < len(await list_assignments(alliance)) <= 900
 
 
 @pytest.mark.parametrize(("is_on_call", "turn_count"), [(False, 1 + 10), (True, 1 + 3)])
@@ -179,7 +179,10 @@ def test_expert_catches_up_after_a_slow_frame_within_the_slack(slow_seconds, del
 
 
 @pytest.mark.parametrize("is_late", [False, True])
-async def test_only_blanks_that_are_unfinished_at_midnight_lower_the_next_days_draws(is_late):
+async def test_only_blanks_that_are_unfinished_at_midnight_lower_the_next_days_draws(
+    is_late, monkeypatch
+):
+    monkeypatch.setattr(slot_plans, "count_withheld_slots", lambda *_: 0)
     calendar = ON_CALL | {"shifts": (Shift(0, 24, 20),)}
     members = tuple(create_member(name, **calendar) for name in "abc")
     alliance = create_alliance(members, 3000, is_scheduled=True, daily_label_budget=660)

@@ -44,6 +44,7 @@ _WORLD_OPTIONS: OptionTable = {
     "--features": ("feature_count", click.IntRange(8, 4096), None),
     "--frames": ("frames_per_site", click.IntRange(100), "Ordinary frames of each site."),
     "--frame-seconds": ("frame_seconds", FiniteFloatRange(1, 600), "Declared by every site."),
+    "--miss-rate": ("miss_rate", FiniteFloatRange(0, 1), "Of the defect's frames, labeled normal."),
     "--strategy": ("strategy", click.Choice(["default", "margin"]), None),
 }
 _MEMBERSHIP_OPTIONS: OptionTable = {

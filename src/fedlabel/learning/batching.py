@@ -175,7 +175,10 @@ def _plan_filled_draw(teams: Teams, budget: Budget) -> DrawPlan | None:
 def _plan_blank_draw(
     teams: Teams, budget: Budget, day_plan: SlotPlan, round_count: int
 ) -> DrawPlan | None:
-    """Spread what is left of `day_plan` over the `round_count` remaining rounds."""
+    """Plan one of the equal draws of `day_plan`, with `round_count` rounds left in the day.
+
+    Picks that an earlier draw has omitted are not drawn later, since a site may have no room.
+    """
     federation = teams.federation
     members, total = federation.staffed_members, day_plan.pick_count
     if (allowances := _divide_budget(teams, budget, day_plan.allowance_shares)) is None:
@@ -187,9 +190,14 @@ def _plan_blank_draw(
     planned = np.minimum(day_plan.allowance_shares * federation.daily_label_budget, capacities)
     is_pacing = slot_plans.mark_pacing_sites(federation)
     share = min(1, (draw_allowances / planned)[is_pacing].min())
-    remaining_count = total * share - budget.frame_estimate
-    count = min(remaining_count, max(MIN_PICK_COUNT, remaining_count / round_count))
     draw_count = min(len(list_common_rounds(federation, budget.day)), total / MIN_PICK_COUNT)
+    count = max(MIN_PICK_COUNT, total * share / max(draw_count, 1))
+    remaining_count = total * share - max(budget.frame_estimate, budget.draw_count * count)
+    later_count = min(round_count - 1, max(0, round(remaining_count / count) - 1))
+    draw_allowances -= slot_plans.count_withheld_slots(
+        federation, draw_allowances, budget.draw_count + 1, later_count
+    )
+    count = min(remaining_count, count)
     reserved_count = reservations.count_reserved_slots(federation, budget.draw_count, draw_count)
     while count >= _MIN_LAST_PICK_COUNT:
         limit = day_plan.class_limit * count / total

@@ -63,10 +63,11 @@ class LabelCounter:
             is_counted = batch.is_drawn & (batch.labels == 0) & (batch.versions > last.version)
             counted = LabelBatch._make(column[is_counted] for column in batch)
             sources = np.full(len(is_counted), -1)
+            is_directed = self.selector.mark_directed_frames(state, counted.features)
             sources[is_counted] = np.where(
                 self.discovery.mark_test_labels(state, counted),
                 1,
-                self.selector.mark_directed_frames(state, counted.features) - 1,
+                (is_directed | last.counts_ordinary_picks) - 1,
             )
             excess = concentration.compute_vectors(last, self.settings, sources)
             remaining_rho = np.maximum(batch.remaining_rho - excess.left[:, 0] ** 2 / 2, 0)

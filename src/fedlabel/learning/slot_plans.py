@@ -47,6 +47,8 @@ _DAY_CLASS_SHARE = 0.25
 _DAY_MARGIN_STDS = 1.0
 """The daily allowance cuts all kinds of picks alike, so each site loses about the same share."""
 _ROUND_MARGIN_STDS = 2.5
+_WITHHELD_SHARE = 0.55
+"""Of a draw's part of a site's allowance. The day's earlier draws cannot use it."""
 _OPTIONAL_CLASS_SHARE = 0.5
 """An optional site has slots for this part of the class limit, and that part of a site's budget."""
 _OPTIONAL_MARGIN_STDS = 1.0
@@ -249,3 +251,17 @@ def count_round_slots(federation: Federation, pick_count: float, class_limit: fl
     is_pacing = mark_pacing_sites(federation)
     loads[is_pacing] = loads[is_pacing].max()
     return np.asarray(np.minimum(margin + np.ceil(loads).astype(int), MAX_SLOT_COUNT))
+
+
+def count_withheld_slots(
+    federation: Federation, allowances: np.ndarray, draw_count: int, later_count: int
+) -> np.ndarray:
+    """Return what the day's first `draw_count` draws with blanks leave for `later_count` others.
+
+    A site with too many picks then still draws in every round, and keeps its likeliest defects.
+    """
+    noise, total = get_slot_noise(federation.privacy, has_fillers=False), draw_count + later_count
+    margin = noise.compute_day_margin(total)
+    counts = _WITHHELD_SHARE * np.maximum(allowances - margin, 0) * later_count / total
+    counts += margin - noise.compute_day_margin(draw_count)
+    return np.asarray(np.minimum(counts, allowances), int)

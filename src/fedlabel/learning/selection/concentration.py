@@ -43,6 +43,9 @@ _PERIOD_SHARE = 0.25
 """Of the allowed picks of a batch with fillers, or of a day with blanks, between measurements."""
 _MIN_DUE_COUNT, _MIN_MEASURED_COUNT = 15, 10
 _REDUCED_SHARE = 0.75
+_BLANK_PICK_SHARE = 0.6
+"""Of a draw's planned picks. With blanks, a site cannot cut the ordinary picks of earlier draws,
+so the rest of its allowance is the margin for the excess that a measurement misses."""
 
 
 class Concentration(msgspec.Struct, frozen=True):
@@ -59,6 +62,7 @@ class Concentration(msgspec.Struct, frozen=True):
     """That of the round which planned them. Only a committed draw raises it."""
     version: int
     """The labels of later versions have not been measured."""
+    counts_ordinary_picks: bool = False
 
 
 def _read_concentration(state: LearnerState, context: RoundContext) -> Concentration:
@@ -74,13 +78,24 @@ def _read_concentration(state: LearnerState, context: RoundContext) -> Concentra
     return replace(last, drawn_counts=counts, planned_counts=zeros, assigned_estimate=estimate)
 
 
+def shares_allowance(context: RoundContext) -> bool:
+    """Return whether a site's picks reduce those that it can keep in the day's later draws."""
+    return bool(context.site_capacities and context.site_capacities.draw_count > 1)
+
+
+def _compute_max_count(context: RoundContext) -> float:
+    share = _BLANK_PICK_SHARE if shares_allowance(context) else 1
+    return max(share * context.pick_limits.max_count, 1)
+
+
 def record_plan(
     state: LearnerState, context: RoundContext, strategy_count: float, test_count: float
 ) -> LearnerState:
     if not context.site_capacities:
         return {}
     counts = np.array([strategy_count, test_count], np.float64)
-    return write_sections(replace(_read_concentration(state, context), planned_counts=counts))
+    last = replace(_read_concentration(state, context), planned_counts=counts)
+    return write_sections(replace(last, counts_ordinary_picks=shares_allowance(context)))
 
 
 def _estimate_overloads(last: Concentration, capacities: SiteCapacities) -> np.ndarray:
@@ -108,7 +123,7 @@ def compute_allowed_counts(
         return [max_count] * SOURCE_COUNT
     last, draw_count = _read_concentration(state, context), capacities.draw_count
     ratios = _estimate_overloads(last, capacities)
-    counts = 1 / (1 / max_count + ratios * draw_count / capacities.pick_count)
+    counts = 1 / (1 / _compute_max_count(context) + ratios * draw_count / capacities.pick_count)
     counts = np.minimum(counts, _GROWTH_FACTOR * last.pick_counts / [1, test_share + 1e-9])
     min_counts = capacities.safe_draw_count, capacities.first_draw_count
     counts = np.maximum(counts, np.where(last.pick_counts > 0, *min_counts))
@@ -117,7 +132,7 @@ def compute_allowed_counts(
 
 def is_growing(state: LearnerState, context: RoundContext) -> bool:
     """Return whether the strategy's picks gain enough from a measurement to wait for it."""
-    count, max_count = compute_allowed_counts(state, context)[0], context.pick_limits.max_count
+    count, max_count = compute_allowed_counts(state, context)[0], _compute_max_count(context)
     return count < _REDUCED_SHARE * max_count and not has_excess(state, context)
 
 

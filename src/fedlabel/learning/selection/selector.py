@@ -217,7 +217,9 @@ class Selector:
             # A reduced first batch measures the concentration, so it has all groups of later ones.
             model = model._replace(pick_rates=np.ones(int(count < full_count)))
         targets = self._strategy.allocate_picks(model, count, class_limit)
-        if concentration.has_excess(state, context):
+        if concentration.shares_allowance(context):
+            pass  # Each pick uses the allowance, and no group is cut.
+        elif concentration.has_excess(state, context):
             targets = np.append(targets[0], targets[1:].clip(max=_MAX_GROUP_FACTOR * class_limit))
             count = max(targets.sum(), 1)
         elif not model.components.is_confirmed.any():  # Ordinary frames then change no sum.

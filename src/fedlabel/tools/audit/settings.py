@@ -168,6 +168,8 @@ class WorldOptions:
     strategy: str = "default"
     frame_seconds: float | None = None
     """Declared by every site. Unless they are paced, experts need a mean of 60 s for a defect."""
+    miss_rate: float = 0.0
+    """The share of the rare defect's frames that the experts label as normal."""
 
     @property
     def is_symmetric(self) -> bool:
@@ -252,12 +254,16 @@ class World:
 
     def _ingest_defects(self, count: int, upload_index: int) -> None:
         generator = np.random.default_rng([self._seed, 1, upload_index])
-        frames = draw_frames(np.full(count, RARE_DEFECT), generator, self._options.feature_count)
-        offsets = frames.features - compute_class_centers(self._options.feature_count)[RARE_DEFECT]
+        labels = np.where(np.arange(count) < self._options.miss_rate * count, NORMAL, RARE_DEFECT)
+        frames = draw_frames(labels, generator, self._options.feature_count)
+        centers = compute_class_centers(self._options.feature_count)
+        offsets = frames.features - centers[labels]
         if self._setting.is_undiscovered:
             frames.features[:] = offsets
         elif self._setting.own_frames == "clusters":
             frames.features[:] = _move_to_clusters(offsets, 1, 1, _DEFECT_CLUSTER_FACTOR)
+        else:
+            frames.features[labels == NORMAL] += centers[RARE_DEFECT]
         self._ingest(self._holder, frames)
 
     def _ingest(self, site_name: str, frames: FrameBatch) -> None:
