@@ -7,6 +7,7 @@ import numpy as np
 
 from fedlabel.errors import ConflictError, UnavailableError
 from fedlabel.services.site.api.services import SiteServices
+from fedlabel.services.site.labels.imports import PendingDrawError
 from fedlabel.services.site.labels.log import read_index
 from fedlabel.services.site.rounds.participant import Participant
 from fedlabel.services.site.rounds.state import SiteState
@@ -29,7 +30,7 @@ async def _wait_for_draw_outcome(participant: Participant) -> SiteState:
         if not ((draw := state.ledger.pending_draw) and draw.is_padded):
             return state
         if get_time() >= deadline:
-            raise UnavailableError(
+            raise PendingDrawError(
                 f"nothing was imported, because the draw of round {state.public.round_index} is "
                 "neither committed nor aborted; repeat the import once that round has ended"
             )
@@ -45,7 +46,9 @@ async def list_blocked_units(store: Store, participant: Participant) -> np.ndarr
     state = await _wait_for_draw_outcome(participant)
     reduced = state.ledger.reduced_weights
     parts = [reduced.units[reduced.weights == 0]]
-    if state.public.batch.padding != "none":
+    batch, has_backlog = state.public.batch, participant.name in state.public.backlogs
+    # A backlog outlasts the batch of its draw, and the next batch may have no draw.
+    if batch.padding != "none" or (batch.is_timed and has_backlog):
         parts.append((await read_index(store)).table.list_units("queued"))
     return np.concatenate(parts)
 

@@ -87,6 +87,10 @@ class StaleLookupError(UnavailableError):
     """Frames of the file were added, or their answers changed, since its rows were resolved."""
 
 
+class PendingDrawError(UnavailableError):
+    """The site has stored a draw, and does not know yet whether its round was committed."""
+
+
 class ImportSource(NamedTuple):
     """The file of an import. `is_current` checks its resolved rows, under the import lock."""
 
@@ -232,7 +236,13 @@ class LabelImporter:
             try:
                 await self._check_duplicates(source)
                 await self._append_events(lock, plan, await self._stage_index(lock, source))
-            except (ConflictError, StaleLookupError, StaleRevisionError, OvertakenRequestError):
+            except (
+                ConflictError,
+                OvertakenRequestError,
+                PendingDrawError,
+                StaleLookupError,
+                StaleRevisionError,
+            ):
                 with contextlib.suppress(UnavailableError):
                     await self._roll_back(lock)
                 raise
