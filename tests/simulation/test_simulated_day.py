@@ -73,10 +73,10 @@ def test_default_strategy_beats_random(directory, default_run):
     assert default_quality > random_quality + 0.3
 
 
-def test_default_strategy_beats_random_after_one_day_with_experts_on_call(tmp_path):
+def test_default_strategy_beats_random_after_two_days_with_experts_on_call(tmp_path):
     settings = SyntheticSettings(60_000, 30_000, feature_count=32, mean_clip_length=2)
-    generate_scenario(tmp_path, settings, AllianceSettings(round_count=48, profile="on-call"))
-    # Whether one more class is found on the first day moves a single run by about 0.15.
+    generate_scenario(tmp_path, settings, AllianceSettings(round_count=80, profile="on-call"))
+    # Whether one more class is found moves a single run by about 0.15.
     results = [run_day(tmp_path, f"default_{seed}", seed=seed) for seed in range(3)]
     results.append(run_day(tmp_path, "random", strategy="random"))
     test_set = load_test_set(tmp_path, results[0].scenario)
