@@ -217,8 +217,10 @@ class Selector:
             # A reduced first batch measures the concentration, so it has all groups of later ones.
             model = model._replace(pick_rates=np.ones(int(count < full_count)))
         targets = self._strategy.allocate_picks(model, count, class_limit)
-        if concentration.shares_allowance(context):
-            pass  # Each pick uses the allowance, and no group is cut.
+        if context.site_capacities and concentration.shares_allowance(context):
+            # Any group can turn out to be one site's class, so it must fit that site's slots.
+            group_counts = targets[1:].clip(max=context.site_capacities.first_draw_count)
+            targets = np.append(targets.sum() - group_counts.sum(), group_counts)
         elif concentration.has_excess(state, context):
             targets = np.append(targets[0], targets[1:].clip(max=_MAX_GROUP_FACTOR * class_limit))
             count = max(targets.sum(), 1)
