@@ -62,7 +62,7 @@ MIN_POOL_COUNT = 500
 class DefaultLearner:
     """Implements `fedlabel.learning.interface.Learner`."""
 
-    version = 8
+    version = 9
 
     def __init__(self, settings: LearnerSettings) -> None:
         parameters = parse_hyperparameters(settings.options)
