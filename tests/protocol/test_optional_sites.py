@@ -459,6 +459,18 @@ async def test_site_with_a_wrong_clock_is_omitted():
     assert alliance.driver.omissions.reasons == {"e": "invalid_time"}
 
 
+async def test_standby_coordinator_reports_the_reason_of_an_absence():
+    alliance = create_optional_alliance()
+    standby, site = alliance.create_driver(), alliance.sites["e"]
+    await alliance.run_next_round()
+    site.clock_offset_seconds = 3600
+    await end_blocked_round(alliance)
+    assert (await standby.get_status()).absence_reasons == {"e": "invalid_time"}
+    site.clock_offset_seconds = 0
+    assert (await alliance.run_next_round()).absent_sites == ()
+    assert (await standby.get_status()).absence_reasons == {}
+
+
 @pytest.mark.parametrize("query_type", [None, LabelQuery])
 async def test_required_site_that_is_down_can_be_suspended_and_resumed(query_type):
     alliance = create_alliance(tuple(map(create_member, "abcd")), 6000, is_scheduled=True)

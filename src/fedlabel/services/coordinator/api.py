@@ -9,7 +9,6 @@ import msgspec
 
 from fedlabel.core.absences import find_wait_seconds
 from fedlabel.core.federation import Federation
-from fedlabel.core.messages import Versions
 from fedlabel.services.coordinator.documents import (
     Budget,
     CoordinatorStatus,
@@ -21,7 +20,7 @@ from fedlabel.services.coordinator.documents import (
     list_version_warnings,
     list_warnings,
 )
-from fedlabel.services.coordinator.driver import RoundDriver
+from fedlabel.services.coordinator.driver import AllianceStatus, RoundDriver
 from fedlabel.services.coordinator.links import WebSocketSiteLink
 from fedlabel.services.coordinator.rounds import RoundRegistry, RoundSummary
 from fedlabel.services.coordinator.scheduler import Scheduler
@@ -146,7 +145,7 @@ class CoordinatorApi:
         reasons = self.link.refine_reasons(status.waiting_reasons)
         day = convert_day(status.budget_day)
         sites = [
-            self._describe_member(name, reasons.get(name), status.site_versions.get(name))
+            self._describe_member(name, reasons.get(name), status)
             for name in dict.fromkeys([*federation.site_names, *status.leaving_sites, *reasons])
         ]
         absent_names = set(federation.suspended_sites) - {*status.leaving_sites, *reasons}
@@ -187,22 +186,22 @@ class CoordinatorApi:
         return render_metrics(create_gauges(status) + health_gauges)
 
     def _describe_member(
-        self, name: str, waiting_reason: str | None, versions: Versions | None
+        self, name: str, waiting_reason: str | None, status: AllianceStatus
     ) -> MemberStatus:
         state, omissions = self.driver.log.state, self.driver.omissions
         is_connected = self.link.is_site_connected(name)
         wait_seconds = find_wait_seconds(state, self.get_federation(), name)
         is_stalled = waiting_reason not in (None, "pending")
         seconds = omissions.find_remaining_seconds(state, name) if is_stalled else None
-        absence_reason = omissions.reasons.get(name, "pending") if is_connected else "unreachable"
+        absence_reason = status.absence_reasons.get(name)
         return MemberStatus(
             name,
             is_connected,
             waiting_reason,
-            versions,
+            status.site_versions.get(name),
             None if wait_seconds is None else wait_seconds / 3600,
             convert_time(round(self.scheduler.clock() + seconds) if seconds else None),
-            absence_reason if name in state.absent_sites else None,
+            "unreachable" if absence_reason and not is_connected else absence_reason,
             name in state.backlogs,
         )
 

@@ -42,6 +42,7 @@ from fedlabel.services.coordinator.abort_policy import AbortPolicy
 from fedlabel.services.coordinator.exchange import Exchange
 from fedlabel.services.coordinator.omissions import OmissionPolicy
 from fedlabel.services.coordinator.rounds import (
+    ABSENCE_REASONS_KEY,
     CURRENT_KEY,
     VERSIONS_KEY,
     RoundRegistry,
@@ -73,6 +74,8 @@ class AllianceStatus(msgspec.Struct, frozen=True):
 
     current_round: RoundSummary | None
     waiting_reasons: dict[str, str]
+    absence_reasons: dict[str, str]
+    """Of the optional sites that the last round omitted, whichever coordinator drove it."""
     log_length: int
     model_version: int | None
     budget_day: int | None
@@ -233,12 +236,15 @@ class RoundDriver:
 
     async def get_status(self) -> AllianceStatus:
         stored, state = await self._rounds.get_current(), await self.log.refresh()
+        item = await self._store.get(ABSENCE_REASONS_KEY) if state.absent_sites else None
+        reasons = codec.decode(item.value, dict[str, str]) if item else {}
         waiting_for = tuple(self._waiting_for)
         return AllianceStatus(
             current_round=replace(stored.current.summary, waiting_for=waiting_for)
             if stored
             else None,
             waiting_reasons=dict(self._waiting_for),
+            absence_reasons={name: reasons.get(name, "pending") for name in state.absent_sites},
             log_length=state.next_index,
             model_version=state.lineage.version or None,
             budget_day=state.budget.day or None,
@@ -473,6 +479,8 @@ class RoundDriver:
         next_state, action = apply_proposal(state, proposal), proposal.entry.action
         if proposal.entry.opening:
             writes = {VERSIONS_KEY: codec.encode(self._get_versions())}
+            if proposal.entry.opening.absent_sites:
+                writes[ABSENCE_REASONS_KEY] = codec.encode(self.omissions.reasons)
         if not isinstance(action, Step):
             is_aborted = isinstance(action, Abort)
             summary = summarize_round(stored.current.summary, state, next_state, is_aborted)

@@ -18,6 +18,8 @@ CURRENT_KEY = "rounds/current"
 HISTORY_PREFIX = "rounds/history/"
 VERSIONS_KEY = "rounds/versions"
 """The `Versions` of the coordinator that opened the last round."""
+ABSENCE_REASONS_KEY = "rounds/absence_reasons"
+"""The status of each omitted site, from the coordinator that last omitted any."""
 _PAUSED_KEY = "rounds/paused"
 _REQUESTED_KEY = "rounds/requested"
 # Only recent ticks are remembered, so a clock that was wrong by a day cannot block later ticks.
