@@ -87,6 +87,10 @@ class StaleLookupError(UnavailableError):
     """Frames of the file were added, or their answers changed, since its rows were resolved."""
 
 
+class PendingDrawError(UnavailableError):
+    """The site has stored a draw, and does not know yet whether its round was committed."""
+
+
 class ImportSource(NamedTuple):
     """The file of an import. `is_current` checks its resolved rows, under the import lock."""
 
@@ -97,7 +101,7 @@ class ImportSource(NamedTuple):
     duplicate_rows: Mapping[str, tuple[Frame, int]] = {}
     """By assignment id, the rows that agreed with a stored answer when they were resolved."""
     list_blocked_units: Callable[[], Awaitable[np.ndarray]] | None = None
-    """Returns the drawn units that must get no label by an import."""
+    """Returns the drawn units that must get no label by an import, once no draw is pending."""
     reduced_weights: ReducedWeights = ReducedWeights()
     """Those of the ledger, which outlasts the assignments that a restore has lost."""
     time: float = 0.0
@@ -232,7 +236,13 @@ class LabelImporter:
             try:
                 await self._check_duplicates(source)
                 await self._append_events(lock, plan, await self._stage_index(lock, source))
-            except (ConflictError, StaleLookupError, StaleRevisionError, OvertakenRequestError):
+            except (
+                ConflictError,
+                OvertakenRequestError,
+                PendingDrawError,
+                StaleLookupError,
+                StaleRevisionError,
+            ):
                 with contextlib.suppress(UnavailableError):
                     await self._roll_back(lock)
                 raise
