@@ -1,6 +1,9 @@
 """`fedlabel audit`."""
 
 import asyncio
+import math
+import tempfile
+import time
 from pathlib import Path
 from typing import Any, get_args
 
@@ -29,7 +32,13 @@ from fedlabel.tools.audit.membership import MembershipOptions, audit_membership
 from fedlabel.tools.audit.removal import audit_removal
 from fedlabel.tools.audit.settings import SETTINGS, WorldOptions
 from fedlabel.tools.audit.site import SiteAudit, audit_site, read_outbound_records
-from fedlabel.tools.audit.timing import Activity, audit_timing
+from fedlabel.tools.audit.timing import (
+    MIN_TRIAL_COUNT,
+    Activity,
+    TrialOptions,
+    evaluate_trials,
+    record_trials,
+)
 
 _WORLD_OPTIONS: OptionTable = {
     "--setting": ("setting", click.Choice(list(SETTINGS)), None),
@@ -151,7 +160,7 @@ def run_removal_audit(
 @audit.command("timing")
 @click.option("--pool-reply-seconds", default=TimingSettings().pool_reply_seconds)
 @click.option("--step-reply-seconds", default=TimingSettings().step_reply_seconds)
-@_trials_option
+@click.option("--trials", type=click.IntRange(0), default=400)
 @_seed_option
 @click.option("--clusters", "cluster_count", type=click.IntRange(1), default=1, help="In parallel.")
 @click.option(
@@ -161,13 +170,34 @@ def run_removal_audit(
     help="What the busy site does beside its uploads.",
 )
 @click.option("--index", "has_index", is_flag=True, help="Also fit the private index.")
+@click.option("--minutes", type=FiniteFloatRange(0), help="Start no trial after this time.")
+@click.option(
+    "--directory",
+    type=click.Path(file_okay=False, path_type=Path),
+    help="Add the trials to this directory, and evaluate all in it, also with --trials 0.",
+)
 def run_timing_audit(
-    trials: int, seed: int, cluster_count: int, activity: Activity, has_index: bool, **delays: Any
+    trials: int,
+    seed: int,
+    cluster_count: int,
+    activity: Activity,
+    has_index: bool,
+    minutes: float | None,
+    directory: Path | None,
+    **delays: Any,
 ) -> None:
     """Guess the same from reply times, on a temporary local cluster. Chance is 50%."""
-    timing = TimingSettings(**delays)
-    accuracies = audit_timing(trials, seed, timing, cluster_count, activity, has_index)
-    print_result(accuracies, format_table(list(accuracies.items())))
+    if trials < MIN_TRIAL_COUNT and not directory:
+        raise click.UsageError(f"--trials must be at least {MIN_TRIAL_COUNT} without --directory")
+    end_time = math.inf if minutes is None else time.time() + 60 * minutes
+    options = TrialOptions(TimingSettings(**delays), activity, has_index, end_time)
+    with tempfile.TemporaryDirectory(prefix="fedlabel-") as temporary_directory:
+        directory = directory or Path(temporary_directory)
+        if trials:
+            directory.mkdir(parents=True, exist_ok=True)
+            record_trials(directory, trials, seed, cluster_count, options)
+        result = evaluate_trials(directory)
+    print_result(result, format_table(list(result.items())))
 
 
 @audit.command("membership")
