@@ -147,7 +147,9 @@ def test_loss_of_a_one_frame_upload_is_detected_behind_a_later_upload(stopped_cl
     site.erase_nodes(Role.SITE_STORE)
     assert lost_names
     for name in stopped_cluster.find_nodes(Role.WORKER, site.name):
-        SegmentLog(stopped_cluster.configs[name].data_directory).delete_segments(lost_names)
+        SegmentLog(stopped_cluster.configs[name].data_directory).delete_segments(
+            lost_names, is_purge_due=False
+        )
     assert restore_site(site, backup, "--workers-intact")["are_uploads_suspended"]
 
 

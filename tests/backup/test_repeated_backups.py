@@ -70,7 +70,7 @@ class BackupSite(WorkerSite):
 
     def delete_segments(self, names):
         for directory in map(self.get_directory, self.workers):
-            SegmentLog(directory).delete_segments(names)
+            SegmentLog(directory).delete_segments(names, is_purge_due=False)
             for name in names:
                 get_segment_path(directory, name).unlink(missing_ok=True)
 
