@@ -9,19 +9,18 @@ import msgspec
 import xxhash
 
 from fedlabel.cli.extractor_options import ImageOptions
-from fedlabel.cli.ingestion.images import describe_groups, list_guarded_classes, refuse_class_groups
+from fedlabel.cli.ingestion.images import list_guarded_classes, refuse_class_groups
 from fedlabel.cli.ingestion.index import NAMED_FILES_ID, FileIndex, FileRecord, wrap_version
 from fedlabel.cli.ingestion.uploader import UploadRecorder
 from fedlabel.cli.ingestion.watcher import report_temporary_error
 from fedlabel.cli.input_files import IMAGE_SUFFIXES, is_hidden_name
 from fedlabel.cli.output import print_progress
-from fedlabel.cli.rows import print_rejections
 from fedlabel.client import Client
 from fedlabel.core.federation import ExtractorSettings
 from fedlabel.errors import InvalidInputError
 from fedlabel.storage.images.buckets import BucketImage, open_image_bucket
 from fedlabel.storage.objects import BucketStore
-from fedlabel.storage.tables.frames import FrameBatch, IngestResult
+from fedlabel.storage.tables.frames import FrameBatch
 
 _RETRY_SECONDS = 300.0
 """For an image that has failed and is unchanged. The cause may be a missing permission."""
@@ -88,11 +87,9 @@ class BucketUploader(UploadRecorder):
                 self.record_failure(image.url, reason)
             self._done_count += len(batch_images)
             if len(batch):
-                settings = self._reader.extractor.settings
-                reply = self._client.upload_frames(batch.encode_parquet(), extractor=settings)
-                name = f"{self._done_count:,} images ({describe_groups(batch)})"
-                self._record_result(name, result := msgspec.convert(reply, IngestResult))
-                print_rejections(result)
+                self._upload_image_batch(
+                    batch, self._reader.extractor.settings, f"{self._done_count:,}"
+                )
             yield batch_images
 
 

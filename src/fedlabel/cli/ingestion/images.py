@@ -4,16 +4,12 @@ from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path, PurePath
 from typing import TypeVar
 
-import msgspec
-
 from fedlabel.cli.extractor_options import ImageOptions
 from fedlabel.cli.ingestion.uploader import Uploader, UploadRecorder
 from fedlabel.cli.input_files import IMAGE_SUFFIXES, find_common_directory
 from fedlabel.cli.output import print_progress
-from fedlabel.cli.rows import print_rejections
 from fedlabel.client import Client, JsonObject
 from fedlabel.storage.tables.chunk import normalize_name
-from fedlabel.storage.tables.frames import FrameBatch, IngestResult
 
 K = TypeVar("K", Path, str)
 
@@ -84,15 +80,6 @@ class ImageUploader(Uploader):
                 self.record_failure(path, reason)
             done_count += len(batch_paths)
             if len(batch):
-                settings = self._reader.extractor.settings
-                reply = self._client.upload_frames(batch.encode_parquet(), extractor=settings)
-                name = f"{done_count:,} of {len(paths):,} images ({describe_groups(batch)})"
-                self._record_result(name, result := msgspec.convert(reply, IngestResult))
-                print_rejections(result)
+                progress = f"{done_count:,} of {len(paths):,}"
+                self._upload_image_batch(batch, self._reader.extractor.settings, progress)
             yield batch_paths
-
-
-def describe_groups(batch: FrameBatch) -> str:
-    assert batch.group_ids is not None
-    group_count = len(batch.group_ids.drop_null().unique())
-    return f"{group_count:,} groups, {batch.group_ids.null_count:,} without a group"

@@ -10,8 +10,9 @@ import msgspec
 from fedlabel.cli.output import print_progress
 from fedlabel.cli.rows import print_rejections
 from fedlabel.client import Client
+from fedlabel.core.federation import ExtractorSettings
 from fedlabel.storage.node.files import FileVersion, get_file_version
-from fedlabel.storage.tables.frames import MAX_REPORTED_REJECTIONS, IngestResult
+from fedlabel.storage.tables.frames import MAX_REPORTED_REJECTIONS, FrameBatch, IngestResult
 
 
 def format_counts(result: IngestResult) -> str:
@@ -38,6 +39,17 @@ class UploadRecorder:
     def _record_result(self, name: str, result: IngestResult) -> None:
         self.total += result
         print_progress(f"{name}: {format_counts(result)}")
+
+    def _upload_image_batch(
+        self, batch: FrameBatch, extractor: ExtractorSettings, progress: str
+    ) -> None:
+        assert batch.group_ids is not None
+        reply = self._client.upload_frames(batch.encode_parquet(), extractor=extractor)
+        group_count = len(batch.group_ids.drop_null().unique())
+        groups = f"{group_count:,} groups, {batch.group_ids.null_count:,} without a group"
+        result = msgspec.convert(reply, IngestResult)
+        self._record_result(f"{progress} images ({groups})", result)
+        print_rejections(result)
 
     def _record_rejections(self, path: Path, result: IngestResult) -> None:
         print_rejections(result)
