@@ -1,6 +1,6 @@
 # LEAK-33: a restore loses the frame registry's records that follow the backup
 
-**Status:** the erasure is fixed, and the second budget is open.
+**Status:** fixed. The second budget stayed open until [the workers copied the events](event-copies.md).
 
 **Found by** an independent tester of operations, at ddd8889.
 
@@ -12,4 +12,4 @@
 
 **Rejected:** Indexing each lost unit of the ledger replica as its own id. The ledger does not say which units are groups. A group that is imported again would then count as a single frame, and erasing any group with a copy of its shutter frame would erase it too. A copy of the events and the registry on the workers removes the cause.
 
-**Test:** tests/backup/test_restored_links.py, with the open case as an expected failure.
+**Test:** tests/backup/test_restored_links.py.

@@ -5,12 +5,14 @@ import contextlib
 
 import pytest
 
+from fedlabel.core.federation import Shift
 from fedlabel.errors import ConflictError
 from fedlabel.storage.pool.memory import MemoryScan
 from tests.support.protocol import (
     SITE_NAMES,
     create_alliance,
     create_member,
+    label_queue,
     list_assignments,
 )
 from tests.support.restores import create_backup, restore_backup
@@ -53,6 +55,17 @@ async def test_finished_queues_are_trained_on_in_the_next_scheduled_round():
     alliance = create_alliance(members, is_scheduled=True)
     await alliance.run_next_round()
     await alliance.finish_queues()
+    assert (await alliance.run_next_round()).model_version == 2
+
+
+@mark_known_issue("DESIGN-4: without experts on call, a batch holds a day's work")
+async def test_rationed_teams_get_a_model_in_the_round_after_their_first_labels():
+    team = {"shifts": (Shift(0, 8, 12),), "expert_count": 12, "daily_label_capacity": 12 * 17}
+    members = tuple(create_member(name, **team) for name in SITE_NAMES)
+    alliance = create_alliance(members, is_scheduled=True)
+    await alliance.run_next_round()
+    for site in alliance.sites.values():
+        await label_queue(site, max_turn_count=24)  # An hour's work.
     assert (await alliance.run_next_round()).model_version == 2
 
 
