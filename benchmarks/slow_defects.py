@@ -125,16 +125,18 @@ def run_trial(
 @click.option("--defects", "defect_count", type=float)
 @click.option("--slack/--no-slack", "has_slack", default=True, help="Without it, none catches up.")
 @click.option("--trials", "trial_count", default=100)
+@click.option("--seed", default=0, help="Of the first trial.")
 def main(
     setting_names: tuple[str, ...],
     day_count: int,
     defect_count: float | None,
     has_slack: bool,
     trial_count: int,
+    seed: int,
 ) -> None:
     for name in setting_names:
         trial = functools.partial(run_trial, name, day_count, defect_count, has_slack)
-        ratios = np.round(run_trials(trial, range(trial_count), None), 9)
+        ratios = np.round(run_trials(trial, range(seed, seed + trial_count), None), 9)
         accuracy = estimate_accuracy((1 + np.sign(ratios)) / 2)
         error = ratios.std(ddof=1) / math.sqrt(trial_count)
         click.echo(f"{name}: {accuracy} correct, log ratio {ratios.mean():.3f} +- {error:.3f}")
