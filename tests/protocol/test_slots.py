@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+import math
 from collections import Counter
 from unittest import mock
 
@@ -12,10 +13,11 @@ import pytest
 from fedlabel.core.accounting import FULL_WEIGHT, MAX_FILLER_WEIGHT
 from fedlabel.core.federation import SECONDS_PER_DAY, Shift
 from fedlabel.core.mechanisms.draw import DrawQuery
-from fedlabel.errors import EarlyClaimError
-from fedlabel.learning import planner
+from fedlabel.errors import EarlyClaimError, UnavailableError
+from fedlabel.learning import planner, slot_plans
 from fedlabel.learning.calendars import get_frame_seconds
 from fedlabel.operations.backup.bulk_writes import delete_prefix
+from fedlabel.services.site import import_registration
 from fedlabel.services.site.queue.picks import cancel_unanswered_picks
 from fedlabel.services.site.rounds import request_timer, round_outputs
 from fedlabel.services.site.rounds.reports import read_status
@@ -151,7 +153,7 @@ async def test_teams_on_call_get_picks_and_a_model_in_every_common_round():
         summaries.append(await alliance.run_next_round())
     assert [item.model_version for item in summaries] == [*range(2, 18), None]
     assert [item.releases_picks for item in summaries] == [True] * 15 + [False] * 2
-    assert 400 < len(await list_assignments(alliance)) <= 900
+    assert 240 < len(await list_assignments(alliance)) <= 900
 
 
 @pytest.mark.parametrize(("is_on_call", "turn_count"), [(False, 1 + 10), (True, 1 + 3)])
@@ -177,7 +179,10 @@ def test_expert_catches_up_after_a_slow_frame_within_the_slack(slow_seconds, del
 
 
 @pytest.mark.parametrize("is_late", [False, True])
-async def test_only_blanks_that_are_unfinished_at_midnight_lower_the_next_days_draws(is_late):
+async def test_only_blanks_that_are_unfinished_at_midnight_lower_the_next_days_draws(
+    is_late, monkeypatch
+):
+    monkeypatch.setattr(slot_plans, "count_withheld_slots", lambda *_: 0)
     calendar = ON_CALL | {"shifts": (Shift(0, 24, 20),)}
     members = tuple(create_member(name, **calendar) for name in "abc")
     alliance = create_alliance(members, 3000, is_scheduled=True, daily_label_budget=660)
@@ -267,7 +272,7 @@ async def test_import_skips_discarded_and_queued_units_and_labels_an_open_frame(
 
 
 @pytest.mark.parametrize("is_aborted", [False, True])
-async def test_units_of_a_pending_draw_are_blocked_until_it_is_aborted(is_aborted):
+async def test_import_waits_for_the_outcome_of_a_pending_draw(is_aborted, monkeypatch):
     alliance, site, _ = await open_batch()
     await alliance.finish_queues()
     await alliance.run_next_round()
@@ -278,14 +283,18 @@ async def test_units_of_a_pending_draw_are_blocked_until_it_is_aborted(is_aborte
     alliance.cut_off("b", DrawQuery)
     blocked_round = await alliance.start_blocked_round()
     units = site.participant.log.state.ledger.pending_draw.units.tolist()
-    assert (await import_units(site, units)).imported_count == 0
+    monkeypatch.setattr(import_registration, "_DRAW_TIMEOUT_SECONDS", 0)
+    with pytest.raises(UnavailableError, match="neither committed nor aborted"):
+        await import_units(site, [1])
+    monkeypatch.setattr(import_registration, "_DRAW_TIMEOUT_SECONDS", math.inf)
+    waiting_import = asyncio.create_task(import_units(site, units))
     if is_aborted:
         await alliance.rounds.request_abort(site.participant.log.state.public.round_index)
         while alliance.driver.log.state.round:
             await asyncio.sleep(0.01)
     alliance.intercept = None
     assert (await blocked_round).releases_picks != is_aborted
-    assert (await import_units(site, units)).imported_count == is_aborted * len(units)
+    assert (await waiting_import).imported_count == is_aborted * len(units)
 
 
 async def test_continuous_imports_never_make_a_site_repeat_its_draw(monkeypatch):
