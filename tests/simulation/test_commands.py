@@ -50,7 +50,9 @@ def foreign_scenario(tmp_path):
 
 @pytest.mark.parametrize("engine", ["cluster", "in-process"])
 def test_simulate_writes_consistent_outputs(foreign_scenario, engine):
-    output = foreign_scenario / "output"
+    path, output = foreign_scenario / "scenario.json", foreign_scenario / "output"
+    # The cluster's noise has no seed, and each site model needs several defect labels.
+    path.write_text(json.dumps(json.loads(path.read_text()) | {"round_count": 14}))
     summary = run_json_command("simulate", foreign_scenario, "--output", output, "--engine", engine)
 
     assignments = pd.read_parquet(output / "assignments.parquet")
