@@ -22,7 +22,7 @@ and blanks with a noisy daily count. This is no external review, and no formal p
 | 2 | Low | A backlog of blanks, followed by fillers on the same day, let the allowance bind at an exact count. | Fixed: the plan reserves the backlog. |
 | 3 | Low | A later, smaller allowance lowered the public bound on claims. Only the repetition of the plan kept P2. | Fixed. |
 | 4 | Low | A draw has no negative frame count, so the day's error grows by max(Z, −M), not by Z. With M = 1 throughout, the margin fails with 0.62, 1.7 and 3.2 times its δ at ε = 8, 2 and 0.5 (numerical convolution). | Fixed: no draw below M = σ/2. The defaults are unchanged. |
-| 5 | Low | Imports skip the units of a pending draw, and an abort leaves its noisy counts uncharged. | Documented. Refusing imports during a draw would stop them while the coordinator is down. |
+| 5 | Low | Imports skip the units of a pending draw, and an abort leaves its noisy counts uncharged. | Documented at first, because refusing imports during a draw stops them while the coordinator is down. [Since fixed](leak-38-import-during-a-draw.md). |
 | 6 | Medium | Hiding a defect's site is exact only between sites of equal volume and alike ordinary frames. | Documented. |
 | 7 | Medium | With fillers, a site with fewer than about 22 candidates discards all of them. | Documented. |
 | 8 | High | With pools of 10:1, only the small site cuts the picks of a class that exceeds its limit. | Fixed for blanks, and open for fillers. |

@@ -92,9 +92,9 @@ class Hyperparameters(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """New strata cost a scan of the pool and one more exchange."""
     region_test_share: Annotated[float, msgspec.Meta(ge=0, le=0.9)] = 0.7
     """The most of a batch that tests of the index's regions take. With 0, no index is fitted."""
-    # Off by default: it finds defects that are not outliers on days with experts on call, whose
-    # picks of one site's clusters are less audited. Set 0.7 if the sites' frames are alike. See
-    # journal/index-by-default.md.
+    # Off by default: it finds defects that are not outliers on days with experts on call, but
+    # its cost in round time and quality there is not measured. Set 0.7 to look for such defects.
+    # See journal/allowance-with-blanks.md.
     on_call_test_share: Annotated[float, msgspec.Meta(ge=0, le=0.9)] = 0.0
     """It replaces `region_test_share` on those days."""
     # Off by default: smaller first batches save a few hundred labels, but every model comes later.

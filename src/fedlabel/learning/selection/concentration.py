@@ -1,7 +1,8 @@
 """Limits the picks so that no site has to cut them, since a cut would show a defect's site.
 
 A label sum opens the total by which the sites' normal labels exceed their capacities. The next
-draws assume that one site has all of that excess. See journal/concentrated-picks.md.
+draws assume that one site has all of that excess. See journal/concentrated-picks.md, and
+journal/allowance-with-blanks.md.
 """
 
 from statistics import NormalDist
@@ -63,6 +64,7 @@ class Concentration(msgspec.Struct, frozen=True):
     version: int
     """The labels of later versions have not been measured."""
     counts_ordinary_picks: bool = False
+    """With blanks, they use the allowance like any other pick."""
 
 
 def _read_concentration(state: LearnerState, context: RoundContext) -> Concentration:
