@@ -9,7 +9,12 @@ import numpy as np
 from fedlabel.services.site.import_registration import list_blocked_units
 from fedlabel.services.site.labels.assignments import read_assignments
 from fedlabel.services.site.labels.events import format_assignment_id
-from fedlabel.services.site.labels.imports import ImportResult, ImportSource, LabelImporter
+from fedlabel.services.site.labels.imports import (
+    ImportResult,
+    ImportSource,
+    LabelImporter,
+    PendingDrawError,
+)
 from fedlabel.storage.pool.frame_index import EMPTY_INDEX
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.tools.faults.history import LabelSave, SkippedImport
@@ -36,10 +41,14 @@ async def import_pool_frames(
             for key in ids
             if key not in claimed_ids
         ]
-        call = functools.partial(_import_frames, nodes, frames)
+        call = functools.partial(_import_frames, nodes, frames, round_task)
         times, result = await nodes.call_until_answered(site_name, call)
         # An expert may have answered during the retries, which makes the row a duplicate.
         stored = await read_assignments(site.store, ids)
+        if result is None:  # An earlier attempt, whose reply was lost, may have stored some rows.
+            imported_ids = {item.assignment_id for item in stored if item.is_imported}
+            frames = [frame for frame in frames if frame.frame_id in imported_ids]
+            result = ImportResult(len(frames), [])
         answered_ids = {
             item.assignment_id for item in stored if item.expert and not item.is_imported
         }
@@ -56,11 +65,18 @@ async def import_pool_frames(
 
 
 async def _import_frames(
-    nodes: SimulatedNodes, frames: list[Frame], node: Incarnation
-) -> ImportResult:
+    nodes: SimulatedNodes, frames: list[Frame], round_task: asyncio.Task[None], node: Incarnation
+) -> ImportResult | None:
+    """Return `None` if the site has missed the end of a round that drew, and so refuses imports."""
+
     async def is_current() -> bool:
         return True
 
     list_blocked = functools.partial(list_blocked_units, node, nodes.participants[node])
     source = ImportSource((), EMPTY_INDEX, is_current, list_blocked_units=list_blocked)
-    return await LabelImporter(node).import_labels([(frame, 0) for frame in frames], [], source)
+    try:
+        return await LabelImporter(node).import_labels([(frame, 0) for frame in frames], [], source)
+    except PendingDrawError:
+        if round_task.done():
+            return None
+        raise
