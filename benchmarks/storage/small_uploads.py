@@ -18,6 +18,7 @@ import contextlib
 import io
 import itertools
 import json
+import os
 import re
 import signal
 import socket
@@ -249,12 +250,15 @@ def main() -> None:
     parser.add_argument("--format", choices=["parquet", "csv"], default="parquet")
     parser.add_argument("--seconds", type=float, default=20)
     parser.add_argument("--workers", type=int, default=2)
+    parser.add_argument("--client-cpus", type=int, nargs="+", help="By default, the site's.")
     options = parser.parse_args()
     timing = TimingSettings(manual_rounds=True)
     files = generate_files(options.frames, options.format)
     with open_cluster(create_site_specs(3, options.workers), timing=timing) as cluster:
         cluster.create_coordinator_client().run_round()  # Workers then encode what they receive.
         cluster.kill([name for name, config in cluster.configs.items() if config.site != SITE])
+        if options.client_cpus:
+            os.sched_setaffinity(0, options.client_cpus)
         for case in options.cases:
             if case.startswith("syncs"):
                 measure_syncs(cluster, case, files)
