@@ -45,8 +45,6 @@ SITE = "site_0"
 ROLES = Role.SITE_SERVER, Role.WORKER, Role.SITE_STORE
 CONNECTION_COUNT = 800
 FLOOD_RATE = 4000
-MAX_ACCEPTED_RATE = 2000
-"""Bounds the number of generated files. A refused file is offered again."""
 
 
 def generate_files(frame_count: int, file_format: str) -> Iterator[bytes]:
@@ -112,15 +110,12 @@ async def offer_load(
     latencies, frame_counts = collections.defaultdict(list), []
 
     async def send_file(uploader: Uploader, due_time: float) -> None:
-        body = files.popleft()
-        status, content = await uploader.post_file(body)
+        status, content = await uploader.post_file(files.popleft())
         latencies[status].append(time.monotonic() - due_time)
         if status == 200:
             result = json.loads(content)
             assert result["duplicate_count"] + result["rejected_count"] == 0, result
             frame_counts.append(result["accepted_count"])
-        else:
-            files.appendleft(body)
 
     gaps = np.random.default_rng(0).exponential(1 / rate, int(rate * seconds))
     async with asyncio.TaskGroup() as tasks:
@@ -177,8 +172,7 @@ async def measure_load(
     kind, rate, *flags = case.split(":")
     urls = cluster.description.get_site(SITE).urls
     uploaders = [Uploader(cluster, url) for url in (urls if "both" in flags else urls[-1:])]
-    file_count = int(min(int(rate), MAX_ACCEPTED_RATE) * seconds) + int(rate)
-    queue = collections.deque(itertools.islice(files, file_count))
+    queue = collections.deque(itertools.islice(files, int(int(rate) * seconds)))
     for uploader in uploaders:
         await uploader.open_connections(0 if "cold" in flags else CONNECTION_COUNT)
         await uploader.post_file(next(files))  # The first upload imports modules.
@@ -248,7 +242,7 @@ def main() -> None:
     parser.add_argument("cases", nargs="*", default=["syncs", "load:1000", "load:4000"])
     parser.add_argument("--frames", type=int, default=96, help="In each upload.")
     parser.add_argument("--format", choices=["parquet", "csv"], default="parquet")
-    parser.add_argument("--seconds", type=float, default=20)
+    parser.add_argument("--seconds", type=float, default=5)
     parser.add_argument("--workers", type=int, default=2)
     parser.add_argument("--client-cpus", type=int, nargs="+", help="By default, the site's.")
     options = parser.parse_args()
