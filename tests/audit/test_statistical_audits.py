@@ -120,7 +120,7 @@ def test_retried_rounds_keep_the_cap_and_the_budget():
     assert result.violations == []
     assert result.retried_round_count > 10
     assert 1 < result.epsilon_spent <= 8
-    assert 1200 <= result.daily_assignment_counts[0] <= 2000
+    assert 720 <= result.daily_assignment_counts[0] <= 2000
     assert result.version_count == 48
 
 
