@@ -35,6 +35,7 @@ from fedlabel.tools.benchmark.schedule import MIDNIGHT, ROUND_SECONDS, create_ca
 from fedlabel.tools.benchmark.workload import CLASSES, Workload
 
 EXPERT_COUNT = 6
+RATIONED_FRAME_SECONDS = 10.0
 MIN_HOST_COUNT = 3
 FIXED_PORT_COUNT = 11
 """For two servers and three store members. Each worker has one more."""
@@ -77,6 +78,16 @@ def declare_calendar(member: Member, frame_count: int, max_wait_hours) -> Member
     )
 
 
+def declare_ration(member: Member, daily_label_capacity: int) -> Member:
+    """The team is then not on call. Short turns let it finish a batch while the clock skips."""
+    return replace(
+        member,
+        daily_label_capacity=daily_label_capacity,
+        hourly_label_capacity=None,
+        frame_seconds=RATIONED_FRAME_SECONDS,
+    )
+
+
 def describe_deployment(directory: Path, site_names: list[str]) -> None:
     """Write the files with which `LocalCluster` creates clients and finds node configurations."""
     names, ca_file = ["alliance", *site_names], directory / "ca.pem"
@@ -107,6 +118,7 @@ def add_clock_files(cluster: LocalCluster) -> None:
 @click.option("--float-features/--byte-features", "has_float_features", default=True)
 @click.option("--min-workers", type=click.IntRange(MIN_HOST_COUNT), default=MIN_HOST_COUNT)
 @click.option("--daily-label-budget", default=2000)
+@click.option("--daily-label-capacity", type=int, help="Of each team. By default, all are on call.")
 @click.option("--optional-sites", "optional_count", default=0, help="The smallest are optional.")
 @click.option("--max-wait-hours", default=0.5, help="Of each optional site.")
 @click.option("--port", default=8440, help="The first of consecutive ports.")
@@ -114,6 +126,7 @@ def main(
     directory, coordinator_host, site_hosts, min_workers, daily_label_budget, port, **options
 ) -> None:
     waits = [options.pop("max_wait_hours")] * options.pop("optional_count")
+    capacity = options.pop("daily_label_capacity")
     directory, workload = directory.resolve(), Workload(**options)
     waits = [msgspec.UNSET] * (workload.site_count - len(waits)) + waits
     directory.mkdir(parents=True)
@@ -139,6 +152,8 @@ def main(
     )
     federation = read_federation(directory / "federation.toml")
     members = tuple(map(declare_calendar, federation.members, frame_counts, waits))
+    if capacity:
+        members = tuple(declare_ration(member, capacity) for member in members)
     write_federation(directory / "federation.toml", replace(federation, members=members))
     for name in ["alliance", *names]:  # The command would also forecast two weeks for each.
         install_federation(Organization(directory / name), directory / "federation.toml", False)

@@ -94,8 +94,8 @@ async def read_site(cluster, name, store):
 async def read_evidence(cluster, evidence):
     """It fills `evidence`, because `asyncio.run` would spend minutes on the `repr` of a result."""
     async with open_stores(cluster) as (alliance_store, stores):
-        for name, store in stores.items():
-            evidence.sites[name] = await read_site(cluster, name, store)
+        sites = await asyncio.gather(*(read_site(cluster, *item) for item in stores.items()))
+        evidence.sites.update(zip(stores, sites, strict=True))
         await evidence.read_alliance_log(alliance_store)
 
 
