@@ -116,3 +116,61 @@ Written before the cluster was started. A billion frames with two replicas need 
 3. What breaks first with slower links, packet loss, and more absent sites?
 
 The smallest cluster has 50 hosts of 4 cores, which is 20 nodes and 20M frames with their replicas for each, and the coordinator's host.
+
+### Run
+
+Commit 1bf40fc4, on call, with 96 optional sites that wait 15 minutes, a budget of 20,000 and 100 ms round trips. The largest site had 123M frames and the smallest 3M.
+600 simulated experts and 100 cameras ran throughout, and uploaded 28M more frames. A tick came every 40 s. Hosts were 38% busy at the median. It cost 215 core-hours.
+
+| Rounds | Condition | Seconds from the tick | MB from the coordinator |
+|---|---|---|--:|
+| 0 | The encoder, and the first draw | 93.6 | 334 |
+| 1, 2 | The first labels, after which the pool is counted again | 8.2, 8.3 | 39 |
+| 3 to 9 | All present | 3.4, 3.3, 3.3, 4.7, 3.9, 4.0, 4.1 | 33 to 37 |
+| 10 to 13 | Ten sites off | 3.2, 3.3, 3.2, 3.3 | 28 to 32 |
+| 14, 15 | They have rejoined | 3.6, 3.6 | 27 to 29 |
+| 16, 18 | A host with 16 or 21 nodes is destroyed at the tick | 8.4, 8.2 | 28 to 33 |
+| 17, 19 | Without those hosts | 3.5, 3.6 | 26 |
+| 20 | Ten hosts are cut off at the tick, for 90 s | Aborted once the wait had passed | |
+| 21 | Without the 16 sites that had lost their store's quorum | 83 from its start | |
+| 22, 23 | They rejoin. The coordinator is then cut off for 50 s. | Round 23 ended after the partition | |
+| 26 | All present | 4.2 | 27 |
+| 27, 28 | Round trips of 300 ms | 6.3, 5.7 | 28 to 33 |
+| 29, 30 | And 2% loss each way | 7.6, 7.0 | 29 |
+| 31 | 100 ms, and the coordinator's link at 100 Mbit/s | 6.2 | 61 |
+| 32, 33 | At 10 Mbit/s | 26 without a model; 51, by when the cap had ended | 124; 554 |
+| 36 | Ninety sites off | 1.6, without a draw | 3 |
+| 37 to 39 | 79 of them rejoin | 19.0, 8.2 without a model; 3.6 | 22 to 75 |
+
+Round 4. The limit is 0.35 s, for three and a half round trips. Without holds it would take 1.9 s, and before the tick it had five exchanges in 7.4 s.
+
+| Exchange | Ready: half, 90%, all | Replied: half, 90%, all | Coordinator and its store | Computing | Sending | Disk | Store | Workers | Staging and hold | Other sites | Tail |
+|---|---|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Labels | 0.09, 0.13, 0.30 | 0.83, 0.85, 0.86 | 0.00 | 0.02 | 0.04 | 0.01 | 0.04 | 0.03 | 0.68 | 0.03 | 0.01 |
+| Verify | 0.35, 0.42, 0.42 | 0.56, 0.64, 0.64 | 0.00 | 0.01 | 0.35 | 0.00 | 0.01 | 0.00 | 0.22 | 0.05 | 0.00 |
+| Draw | 0.15, 0.20, 0.53 | 0.88, 0.89, 0.89 | 0.06 | 0.02 | 0.13 | 0.00 | 0.04 | 0.02 | 0.66 | 0.02 | 0.00 |
+| Commit | 0.20, 0.26, 0.55 | 0.82, 0.83, 0.84 | 0.01 | 0.03 | 0.13 | 0.00 | 0.07 | 0.01 | 0.58 | 0.01 | 0.01 |
+
+**The pool's size does not show:** each cell is within 0.1 s of the run with 50M frames. The last to be ready were nearly always two small sites, `site_49` and `site_99`, which
+waited for their stores. The largest site never was. Servers doubled a hold four times, so no fallback to long holds lasted for all sites.
+
+**The promises.** The checker read 384,140 events and 13,750 sent vectors, among them 4,102 labels and 80,692 uploads. It found no lost label or upload, repeated frame,
+exceeded budget or cap, second noise, or version that went back. It reported 88 timeouts, all at the 11 sites of the second item below. While the coordinator was cut off,
+claims had a p99 of 0.22 s, but no frame was queued then, so the run does not show P5. The picks had no second scan.
+
+### Where it broke
+
+1. **The coordinator's link, below about 100 Mbit/s.** A round's 30 MB need 24 s at 10 Mbit/s. Heartbeats queue behind them, so hundreds of links time out, the coordinator fails over to the
+   other server of a site, and the standby takes over. Each sends the request again, so the host offered up to 18 times the usual bytes. One site refused an outdated request, and logged a
+   regression that had not happened. Everything recovered when the cap ended. Limiting the requests in flight would help, but their order would then have to follow from public values, and it needs a new audit.
+2. **A lost store disk, and then a restart of the whole site.** Eleven sites had had a store member on a destroyed host. After I switched them off and on, their two other members waited for the third,
+   because neither can prove that its disk is current (store-recovery.md). They served again once I had replaced the two hosts with empty ones, ten minutes later, and had lost nothing. I had forgotten that rule
+   when I planned the faults. Waiting is what keeps an old disk from voting, so I left it.
+3. **A silent partition inside sites.** A site with both replicas of a shard cut off tries until `scoring_deadline_seconds`, which holds the round for 77 s. That is 4% of a real period.
+4. **Loading.** About 60 clients sent files of a million frames to the largest site at once. Those in its queue timed out while writing, lost their position, and 22 of 50 loaders made no progress
+   for 200 s. A queued upload now keeps its position. Loading took 11 minutes, of which that site alone needed the last three. It ended 94,000 frames short, because my script resumed by testing only each file's last row.
+5. **A lost host costs 5 s,** and the target for a killed node is 5 s in all. A destroyed host closes no connection, so the failover waits 1.7 s for missing heartbeats. The other server
+   then has the holds of a takeover in two exchanges.
+
+My own tools failed twice: the timer ended at the aborted round, and the checker read the 100 stores one after another across the 100 ms, which cost 40 core-hours.
+More sites or wider features were not tried. The limit of 128 sites leaves little to add, and five slow links could not be built, because sites share hosts.
