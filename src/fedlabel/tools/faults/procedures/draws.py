@@ -3,6 +3,7 @@
 import contextlib
 import time
 from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor, wait
 from functools import partial
 
 from fedlabel.client import Client
@@ -27,29 +28,38 @@ from fedlabel.tools.faults.procedures.commands import Operator
 from fedlabel.tools.faults.testbed import Testbed
 
 _RACING_ROW_COUNT = 60
+_REFUSAL_SECONDS = 12.0
+"""By then, the site has refused the first attempt of an import that waits for a draw."""
 _REQUEST_SECONDS = 0.05
 """From the entry of a draw until the coordinator has sent it."""
 
 
 def change_drawn_units(operator: Operator) -> str:
-    """Import during the draw. Before its commit, import and erase units with and without a slot."""
+    """Import during the draw. Before its commit, import and erase units with and without a slot.
+
+    The site refuses an import while its draw is pending, so the imports retry until the commit.
+    """
     testbed = operator.testbed
     with operator.reserve_site() as name, contextlib.ExitStack() as stack:
         site, frames = testbed.workload.sites[name], _index_uploaded_frames(testbed, name)
         testbed.wait_for_draw()
         time.sleep(_REQUEST_SECONDS)
         erased_frames = []
-        with pause_nodes(Target(testbed, testbed.list_nodes(None, Role.COORDINATOR))):
+        coordinators = Target(testbed, testbed.list_nodes(None, Role.COORDINATOR))
+        with ThreadPoolExecutor() as executor, pause_nodes(coordinators):
             units = testbed.random.sample(sorted(frames), _RACING_ROW_COUNT)
-            _import_frames(testbed, name, [frames[unit] for unit in units])
+            imports = [executor.submit(_import_frames, testbed, name, list(map(frames.pop, units)))]
+            wait(imports, _REFUSAL_SECONDS)
             sample = _sample_drawn_units(testbed, _read_draws(testbed, name)[-1:], frames)
-            _import_frames(testbed, name, sample[::2])
+            imports.append(executor.submit(_import_frames, testbed, name, sample[::2]))
             stack.enter_context(testbed.allow_refusals(name))
             for frame in sample[1::2]:
                 site.label_changes.changed_ids.add(format_assignment_id(frame.unit))
                 group_id = str(frame.group_id)
                 start_time, *_ = site.clients.call(partial(Client.start_erasure, group_id=group_id))
                 erased_frames.append((start_time, format_assignment_id(frame.unit), group_id))
+        for task in imports:
+            task.result()
         for start_time, *ids in erased_frames:
             operator.run_command(name, "frames erase", "--group-id", ids[1])
             testbed.history.append_event(Erasure(start_time, time.time(), name, *ids))
