@@ -27,6 +27,7 @@ EXPECTED_VIOLATIONS = {
     "P5": "answered no claim",
     "attribution": "showed the status failed",
     "corrections": "changed from",
+    "weights": "has the weight 1.0, but",
 }
 
 
@@ -75,7 +76,7 @@ def test_a_bug_against_each_promise_is_detected(tmp_path):
     counts, violations = report["counts"], report["violations"]
     assert counts["site_partitions"] == counts["partitions_with_queued_frames"] == 1
     for bug, text in EXPECTED_VIOLATIONS.items():
-        promise = "P1" if bug == "corrections" else bug
+        promise = {"corrections": "P1", "weights": "P2"}.get(bug, bug)
         messages = [item["message"] for item in violations if item["promise"] == promise]
         assert any(text in message for message in messages), bug
 

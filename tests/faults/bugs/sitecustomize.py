@@ -111,9 +111,20 @@ def drop_corrections():
     LabelImporter.import_labels = lambda self, rows, _, *args: import_labels(self, rows, [], *args)
 
 
+def state_the_full_weight():
+    """Weights: the API calls every label's weight 1, also a filler's."""
+    from msgspec.structs import replace
+
+    from fedlabel.services.site.api import labels
+
+    describe_assignment = labels.describe_assignment
+    labels.describe_assignment = lambda *args: replace(describe_assignment(*args), weight=1.0)
+
+
 BUGS = {
     "attribution": fail_once_for_a_new_class,
     "corrections": drop_corrections,
+    "weights": state_the_full_weight,
     "P1": omit_a_label_from_training,
     "P2": share_claims_between_experts,
     "P3": add_fresh_noise_to_retries,

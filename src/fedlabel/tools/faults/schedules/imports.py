@@ -67,7 +67,7 @@ async def import_pool_frames(
 async def _import_frames(
     nodes: SimulatedNodes, frames: list[Frame], round_task: asyncio.Task[None], node: Incarnation
 ) -> ImportResult | None:
-    """Return `None` if the site has missed the end of a round that drew, and so refuses imports."""
+    """Return `None` if an optional site has missed the end of its draw, and so refuses imports."""
 
     async def is_current() -> bool:
         return True
@@ -77,6 +77,9 @@ async def _import_frames(
     try:
         return await LabelImporter(node).import_labels([(frame, 0) for frame in frames], [], source)
     except PendingDrawError:
-        if round_task.done():
+        if (
+            round_task.done()
+            and nodes.alliance.federation.get_member(node.organization).is_optional
+        ):
             return None
         raise
