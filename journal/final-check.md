@@ -61,7 +61,7 @@ The checker had compared sums only with the weights in the sites' records. It no
 
 ## Runs
 
-RUNS
+The results follow below the release's last fixes.
 
 ## Reply times
 
