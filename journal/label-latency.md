@@ -123,3 +123,21 @@ The pause halves the upload at 100 labels a second, which is a whole day's budge
 the remaining cause of slow saves. I suspect their computation in the same process and their etcd
 writes, and have not isolated either. The 206 ms above had nine sites and another protocol, so it is
 not strictly comparable.
+
+## Figures of earlier releases
+
+These left the manual, because they were not measured again. In 0.2.0, a private sum of 600 values over nine sites took 104 ms (p99 157 ms) without the reply delay
+(`benchmarks.latency.private_sum`). A save had a p50 of 7 to 10 ms and a p99 of 16 to 64 ms, also beside uploads and rounds. A label file of 50,000 rows took 3 to 4 s.
+
+Both add 600 values from 9 parties, timed in the same run, with release 0.1.0. The Flower command is
+`uv run --script benchmarks/latency/flower_secagg.py`.
+
+| | fedlabel | Flower 1.47 SecAgg+ |
+|---|---|---|
+| Median time | 27 ms | 214 ms with its clients counted as parallel; 518 ms in one process |
+| Round trips | 1 | 4 |
+| Network | Mutual TLS between processes | None: function calls |
+| Durable writes | The plan and each site's message, each in a 3-member etcd | None |
+| Differential privacy noise | Exact discrete Gaussian | None |
+| Keys | Pinned in the federation file | New for each sum, and secret-shared |
+| A party drops out | The sum waits for it | The sum of the others is recovered |

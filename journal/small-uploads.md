@@ -43,7 +43,7 @@ which a restore would take for committed.
 
 Growth factors of 6, 8, 12 and 16 gave 5.8, 5.0, 5.0 and 4.1 bytes for each byte, with at most 61, 69, 74 and
 89 segments in a shard. These figures are from sizes alone. They leave out the cache of encoded frames,
-purges of the log, and the rewrite after expiry. `month site` measures the first two, and has not been run.
+purges of the log, and the rewrite after expiry. `month site` measures the first two ([results](production-line.md)).
 
 The lock with which the servers alternate and the limit on TLS handshakes have tests, but were not timed alone.
 
@@ -88,6 +88,27 @@ handshakes in each iteration, and both sides were saturated. `flood:100` sends o
 
 About 6% get a handshake. The server cannot tell an expert's new connection from a camera's, so pages and `Client` must retry.
 
+That limit first applied whenever more than 16 connections waited. It then reset a mere burst on a slow host: with the server on a core beside six busy
+loops, 10 to 26 of 80 concurrent uploads failed in each of eight trials, as one test did in CI. Time cannot tell a slow host from an overload, but the queue's
+length can. Connections are now closed only once over 512 wait, and until the queue is empty. None of the 640 uploads then failed, and a flood is still answered
+within 0.53 s. The price: a rate just above the capacity is refused only after about 2 s of handshakes.
+
+## Large uploads in the queue
+
+With 60 clients of 70 MB each, 22 made no progress for 200 s. A server leaves a queued body unread, so the client's write timed out, and it queued again.
+
+| Option | Decision |
+|---|---|
+| Answer 429 at once | Rejected. `urllib3` has no `Expect: 100-continue`, so each retry would send the whole file, and nobody would keep a position. |
+| Spool every queued body | Rejected. That needs up to 64 times 16 GiB. |
+| **The client waits while `/health` answers, and the server refuses after 10 minutes** | Chosen. A silent server is left as soon as before, but a healthy one whose upload process hangs only after that time. |
+
+## An upload after an erasure
+
+An upload that was prepared before an erasure can reach a worker after its last search. It cannot commit, but its deleted record stayed in the log for an hour (LEAK-40).
+Deleting a record that the manifest never listed now purges the log, so it leaves with its epoch, as a file does. A record that was merged between two heartbeats looks the same,
+so a busy worker may rewrite its log, at most 32 MiB, once in each epoch of 30 s. Refusing erased units at the worker was rejected: after a rollback of the store, one such frame would block every upload of its group commit.
+
 ## Where the time goes
 
 One group, in ms, at 300 and 700 uploads a second:
@@ -101,6 +122,24 @@ So a group costs 30 ms in about ten serial requests, and 1.05 ms for each pack, 
 stands in the way of 1,000 a second. The next steps are decoding in other processes with one committer, and
 several log files, because above about 250 packs a second the 32 MiB log overflows into files. CSV is bound by
 its reader, at 6 ms for one row and 22 ms for 96.
+
+### Decoding during commits
+
+`experiments/uploads/decoding_during_commits.patch` decodes the next group on the event loop while a commit waits, syncs overflow files in threads (4 instead of
+10 ms for eight), and collects garbage less often. The three were not timed apart. With 1,000 a second offered to one server:
+
+| | Without | With |
+|---|--:|--:|
+| 96 frames, *quiet*: accepted a second | 842, 865, 907 | 913, 863, 745 (a disturbed run) |
+| The same with the client on a fifth core, one pair | 845 | 961 |
+| 15 frames: p50, ms | 180, 155, 123 | 143, 107, 122 |
+| 15 frames: p99, ms | 378, 254, 272 | 378, 332, 356 |
+| The same, *quiet*, with the client on a fifth core, one pair | 256 | 229 |
+
+It needs a free core, and otherwise gains nothing at p99, so it was not merged. I had expected the waits to be the limit. But a pack of 96 frames costs 2.7 ms of CPU time (*quiet*): 0.85
+in the upload process, 0.8 on the workers, 0.65 in the server, 0.2 in the store and 0.25 in the client. In `perf`, the interpreter has 65% of the server and 41% of the upload process,
+and no function but its loop has over 8%. Arrow alone needs 0.2 ms of the 0.4 for decoding. The slowest commits come in clusters about 2 s apart, the period at which all shards are merged, and take two to three times as long.
+Staggering the merges was not tried.
 
 ## Erasing a large group
 
