@@ -110,6 +110,20 @@ def test_site_that_fills_every_draw_with_blanks_has_slots_in_all_later_ones(dail
 
 
 @pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="STALL-230: the day's margin exceeds its allowance"
+)
+def test_optional_site_with_a_small_capacity_keeps_picks_beside_blanks():
+    team = ON_CALL | {"daily_label_capacity": 2 * 17, "max_wait_hours": 1}
+    members = (*(create_member(name, **ON_CALL) for name in "abcd"), create_member("e", **team))
+    federation = create_alliance(members, 0, daily_label_budget=1800).federation
+    budget = Budget().start_period(MIDNIGHT // SECONDS_PER_DAY, {})
+    time = list_common_rounds(federation, budget.day).item(0)
+    plan = plan_draw(federation, budget, time, is_timed=True, is_scheduled=True)
+    cutoff = compute_mean_cutoff(plan.sites["e"], federation.privacy, DayCounts(), 1)
+    assert plan.padding == "blanks" and cutoff > 0
+
+
+@pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="LEAK-130: the excess is measured after the draw"
 )
 async def test_site_whose_new_uploads_are_outliers_cuts_no_pick():
