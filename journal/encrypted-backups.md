@@ -50,7 +50,43 @@ With that change, three more runs of the whole benchmark gave 229 to 363 MB/s fo
 
 What remains: TLS for one command runs on one event loop, and a worker syncs after each MiB, so that a store on the same disk keeps its latency.
 
+## A second profile
+
+Three runs with 4,562 MB on a 32-core VM, alternating with a variant. The first run's host was busy.
+
+| MB/s | As it is | Workers sync once for each file |
+|---|---|---|
+| A plain synced write, the limit | 281, 1,949, 1,560 | 1,195, 1,295, 1,620 |
+| Backup, which the variant does not change | 269, 418, 476 | 322, 383, 326 |
+| Repair | 282, 413, 590 | 406, 489, 419 |
+| Restore, whose limit is half of the first row | 205, 258, 352 | 300, 260, 252 |
+
+So the guess above about the syncs was wrong. The CPU is in the way. With 2,277 MB on three shared cores, at a load average of about 55:
+
+| | Seconds | Command: user and system CPU, s | Workers: user and system CPU, s |
+|---|---|---|---|
+| Backup of an empty site | 2.6 to 3.3 | 2.2 to 2.8; 0.3 to 0.4 | 0 |
+| Backup, six runs | 8.6 to 10.5 | 6.5 to 7.3; 2.9 to 3.4 | 2.7 to 2.8; 0.9 to 1.3 |
+| Restore, three runs | 12.9 to 14.3 | 6.9 to 7.1; 4.9 to 5.1 | 7.2 to 8.0; 7.2 to 8.1 |
+| A plain synced write | 1.8 to 2.0 | | |
+
+In a sampled backup, about four fifths of the busy samples were in the event loop's thread. Decryption was a fifth of those. Most of the rest copies each byte from the
+socket, into and out of OpenSSL, through the HTTP parser and into the buffer. A worker receives a repair or a restore in the same way. Two cheap changes gained nothing:
+
+| Change, alternating on those three cores | Before, s | After, s |
+|---|---|---|
+| The command keeps freed memory in its heap: backup; restore | 9.8 to 10.5; 13.9, 14.3 | 9.1 to 11.0; 12.7, 14.7 |
+| Four threads download with urllib3 into one buffer: backup. Not tried with more cores. | 7.7 to 9.2 | 7.9 to 9.1 |
+
+700 MB/s needs several processes for one transfer, or TLS in the kernel.
+
 ## Not built
 
 Labeling while the pool still loads. A restore cancels the open picks, because the last seconds of claims may be lost, so experts wait for the
-next draw, and that needs the pool. Keeping the queue would need a bound on the claims since the last pack.
+next draw, and that needs the pool. Keeping the queue would need a bound on the claims since the last pack. Without one, a kept slot can show its frame twice.
+Turning the uncertain slots into blanks changes when the barrier is reached, which needs a new privacy argument. Serving before the pool has loaded would gain
+nothing by itself: after the loss of all disks the restored pool is retired, and its hashes must be complete before any upload. This is STALL-145, and
+`test_experts_get_the_unclaimed_frames_after_a_restore` is its expected failure.
+
+With 16M frames, the site rejoined 16 to 23 s after its disks were emptied. A simulated expert had a frame after 28 to 35 s, with `resume-uploads`, one upload and one
+manual round. With scheduled rounds, the wait for the next draw comes on top, and can be a day.

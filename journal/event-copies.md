@@ -22,7 +22,7 @@ new draw cause a whole pass. The response waits for the first worker, for at mos
 | The unit of a copy | One table row for each event | An import is 50,000 inserts under the lock that saves need, and a loss in between leaves half of it. Pages first and one batch last keep it atomic. |
 | The file | The log of small segments | It holds its records in memory. |
 | An emptied or old worker | An incarnation number | It misses a directory that is replaced under a running worker. A pass instead asks for the last key that it wrote under each prefix. |
-| Erasure in SQLite | `secure_delete` alone | Rebalancing may leave copies of moved cells. The worker runs `VACUUM`, or deletes the file if its disk is full. |
+| Erasure in SQLite | `secure_delete` alone | Rebalancing may leave copies of moved cells. The worker runs `VACUUM`. See below for a full disk. |
 
 Only the chosen design was built.
 
@@ -32,6 +32,26 @@ Only the chosen design was built.
 |---|---|
 | One of the first three workers answered within 1 s, or 20 s for an import | It is restored. |
 | None did | It is restored if a worker returned a few seconds before the loss, or a backup has it. The status warns meanwhile. |
+
+### LOSS-145 stays
+
+While no worker answers, a save can reach only the store and the server that handles it. Refusing it would stop labeling whenever the workers are down.
+A copy on the server's disk adds no failure domain: `Topology` puts both servers on the hosts of the first two store members, in the same directory tree. A restore
+could not read the other host's copy either, because it needs the servers stopped. A continuous backup reads the store, and so covers these labels within
+seconds. `test_label_saved_without_workers_survives_the_loss_of_the_store` is the expected failure.
+
+### LOSS-180: an erasure on a full disk
+
+`VACUUM` needs free space, so a full worker deleted its file. Workers fill up together, and then no copy was left.
+
+| Option | Result |
+|---|---|
+| Rewrite the file in place from memory | A crash, or another writer that takes the space, still loses the copy. |
+| Always wait for space | One full worker blocks every erasure. |
+| Delete only after a pass has completed another worker's copy, and otherwise wait | Chosen. Only the server that drives erasures deletes, so two workers cannot each rely on the other. |
+
+A background pass never deletes. So a worker that is both rolled back and full keeps erased events until it has space. An erasure's marker used to be written
+before `VACUUM`, so a crash between them was never repaired. It now comes last.
 
 ## Privacy of recovered labels
 

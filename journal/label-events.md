@@ -78,4 +78,33 @@ instead of 90. Listing all labels takes 12 to 19 s, about twice as long for each
 ## Left
 
 The rows are not archived: they take about 70 bytes of etcd's quota for each event, and a server reads them all when it starts.
-[Copies on workers](event-copies.md) came later.
+[Copies on workers](event-copies.md) and [one identity](frame-identity.md) came later.
+
+## Earlier releases outside the migration
+
+The unchecksummed account file and the ledger without a record of lost steps are now converted in `operations/migration`. The other mentions of earlier releases stay:
+
+| Where | Why |
+|---|---|
+| Store values without a checksum | The migration itself reads through that code, and so does every old archive file. |
+| The version handshake with a party of 0.1.0 | Organizations upgrade one at a time. Nothing stored is involved. |
+| A departure without a tail, and the test file, segment entries and labels that lack a field | The old release did not record the information, so a migration has nothing to write. |
+| An embedding of 0.1.0 that is too wide | The learner narrows it when it installs a fit. The migration calls that code. |
+| An approval without a key for its version, and unnormalized feature names | The same lines handle new data. A server can also approve while its migration runs. |
+| The warnings about a worker's old certificate and about the directory `etcd-failed` | They concern files that only an operator can replace. |
+
+No expected failure about restores has lost its cause. LOSS-10, LOSS-37, WRONG-49 and STALL-53 lack information that old releases never stored. LOSS-15, WRONG-68 and
+STALL-54 belong to rejoining. For LOSS-12, corrections now reach a worker, but not while none answers, and a restore cannot tell that this never happened.
+
+## Targets
+
+| Target | Result | What stands in the way |
+|---|---|---|
+| No label lost with all store disks | Met while a worker answers: 0 of 152 | Labels saved while none does (LOSS-145) |
+| At most 10 s of labels lost with the whole site | Met: the oldest missing label was 1.9 s old | |
+| Labeling again after three commands and five minutes, while the pool loads | Missed. 28 to 35 s with 16M frames and a manual round, but `resume-uploads` is a fourth command, the pool loads first, and a scheduled draw can take a day. | [A restore drops the slots](encrypted-backups.md#not-built) (STALL-145) |
+| Backup, restore and repair at 700 MB/s | Missed by factors of 1.7, 2.7 and 1.7 at the medians of 418, 258 and 413 MB/s. The disk wrote 1,560. | [TLS and its copies on one event loop](encrypted-backups.md#a-second-profile) |
+| 50,000 labels in 3 s | Missed: 2.9 to 3.9 s on an idle 32-core VM, and 3.8 to 5.5 s for four files on three shared cores | 17 MB through etcd's JSON gateway, and rows resolved in Python. The disk could write them in 0.02 s. |
+| Saves at a p99 of 50 ms meanwhile | Missed: 180 to 350 ms in those four files, and 35 ms when idle | In the same runs, the p99 of a static page was 28 to 122 ms, of a store read 39 to 175 ms, and of an fsync under 7 ms. The import shares the server's GIL, so it needs a child process. |
+| 5,000 source lines | Missed by 1,347: labels 2,457, identity 791, backup and restore 2,279, and the ledger's copy and recovery 820 | See the wrong guesses above. Erasure has 706 more, and the queue 406. |
+| Every branch for an earlier release in the migration | Missed for the rows above | |
