@@ -98,6 +98,8 @@ STALL-54 belong to rejoining. For LOSS-12, corrections now reach a worker, but n
 
 ## Targets
 
+The first two rows and the idle VM's import times are from the runs in [event-copies.md](event-copies.md), and were not repeated.
+
 | Target | Result | What stands in the way |
 |---|---|---|
 | No label lost with all store disks | Met while a worker answers: 0 of 152 | Labels saved while none does (LOSS-145) |
