@@ -109,9 +109,6 @@ def test_site_that_fills_every_draw_with_blanks_has_slots_in_all_later_ones(dail
     assert plans[-1].pick_count == pytest.approx(plans[0].pick_count)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="STALL-230: the day's margin exceeds its allowance"
-)
 def test_optional_site_with_a_small_capacity_keeps_picks_beside_blanks():
     team = ON_CALL | {"daily_label_capacity": 2 * 17, "max_wait_hours": 1}
     members = (*(create_member(name, **ON_CALL) for name in "abcd"), create_member("e", **team))

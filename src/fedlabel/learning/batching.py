@@ -194,7 +194,7 @@ def _plan_blank_draw(
     count = max(MIN_PICK_COUNT, total * share / max(draw_count, 1))
     remaining_count = total * share - max(budget.frame_estimate, budget.draw_count * count)
     later_count = min(round_count - 1, max(0, round(remaining_count / count) - 1))
-    draw_allowances -= slot_plans.count_withheld_slots(
+    draw_allowances -= is_pacing * slot_plans.count_withheld_slots(
         federation, draw_allowances, budget.draw_count + 1, later_count
     )
     count = min(remaining_count, count)
