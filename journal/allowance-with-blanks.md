@@ -23,10 +23,11 @@ With fillers, the ordinary picks are that margin, since a site cuts them first. 
 All of these change only public plans, so the couplings of the slots hold as before. They were measured together, not one by one.
 
 1. A draw has at most 60% of the planned picks. A site with 1.77 times its share then fits without any reaction.
-2. Every normal label counts for the excess, and no ordinary frames fill a reduced draw.
+2. Every normal label counts for the excess, and no ordinary frames enlarge a reduced draw.
 3. The day's draws are equal. Omitted picks, and those of a missed round, are not drawn later.
 4. A draw's public allowance withholds 55% of each later draw's part. A full site thus still draws, so the pools stay equal, and it keeps its likeliest defects.
-5. No group exceeds the picks that any one site has slots for, which is 11. Without that, a candidate that became pure gave its holder 15 to 25 picks in each of two draws.
+   At first this also applied to optional sites. A review found that one with a capacity below about 50 then got no picks at all.
+5. No group exceeds the picks that any one site has slots for, which is 11, and ordinary frames take the rest. Without that, a candidate that became pure gave its holder 15 to 25 picks in each of two draws.
    With it, the largest count was still 22, because the outliers and the ordinary picks hold that class too. That remains as LEAK-130.
 
 ## Hiding

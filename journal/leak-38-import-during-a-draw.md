@@ -14,5 +14,6 @@ An operator's request was refused for the same units.
 A request now ignores a pending draw. The next draw omits its unit if that has been drawn since, as it did for a request that arrived during the draw.
 
 **The price** is what had kept this open: a site that loses its coordinator between its draw and the end of that round refuses imports until it has reconnected.
-That window is about a second for each batch. The `outages` schedules aim at it, and their operator retried such an import until the schedule's timeout, without running the round that
+That window is about a second for each batch. A review found it wider than I had thought: if one site fails in the draw step, all the others refuse
+imports, also of new frames, until it returns or the round is aborted. The `outages` schedules aim at it, and their operator retried such an import until the schedule's timeout, without running the round that
 would have ended the wait. That operator now gives up once the round has ended, and the checker expects exactly the rows that an earlier attempt has stored.
