@@ -91,6 +91,7 @@ Not tried: never drawing omitted picks later, and a public estimate of the fulle
 
 - With blanks, [a margin in the allowance](allowance-with-blanks.md) has since fixed it. With fillers, eight fresh seeds gave −0.008 ± 0.010 for outliers and −0.002 ± 0.002 for clusters.
 - A jump of the concentration overflows one batch, and so do several classes of one site that reach their limits together (LEAK-130).
+  Later audits [found more cuts](open-attribution-leaks.md), and that the figures above had little power.
 - A class still exceeds its limit when a candidate becomes pure (LEAK-36). Repeating the calibration until under 10 picks had an imprecise threshold changed the
   first pure batch's deviation from 9 to 7.5 in six seeds, which is no evidence, so it was dropped. A group's coherence could be measured before the draw, by calculation
   at 7 deviations for 56 defects, but needs a further step and 30% of those units' tail budget.
