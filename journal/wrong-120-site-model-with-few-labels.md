@@ -53,6 +53,6 @@ In 1 of 40 fits, three labels of a class that the features do not separate pass 
 alarms rose from 0.2% to 1.1%, or from 0.8% to 3.1% without normal labels.
 
 A site with one defect label or none cannot learn a class that the shared model misses. The cluster's noise has no seed,
-so the test can still fail that way. With the smaller on-call draws that followed, 1 of 200 seeds had both conditions.
+so the test can still fail that way. With the smaller on-call draws that followed, 2 of 360 seeds had both conditions.
 
 **Test.** `test_site_model_with_few_labels_finds_a_clear_defect`.
