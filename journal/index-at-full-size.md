@@ -38,3 +38,7 @@ usually the last to be ready.
 - In round 23 one site replied a whole hold later, although it was ready 0.56 s after the tick. I did not find why. Such a reply is what LEAK-5 describes.
 - The sites used 96 GB in all (proportional set sizes, after round 33), or 11 GB for each 40M frames. The target is 16 GB. They had 12 cores for each, where the target is 8.
 - Not measured: quality on this pool, a voided prefetch, a second scan of the picks, the promises, and the timing audit with the index.
+
+## Question for the release
+
+The learner, the picks on call and the upload path have changed since. What do both kinds of round cost at 360M frames on the release's code, and are their picks those of a second scan? The cluster is the same.
