@@ -315,6 +315,23 @@ def test_erasure_removes_expired_frames_from_a_test_file_without_groups(
     client.start_erasure(group_id=group_id)
 
 
+@pytest.mark.parametrize("has_test_file", [False, True])
+def test_test_file_does_not_change_the_import_of_a_renamed_expired_frame(
+    running_cluster, client, tmp_path, has_test_file
+):
+    path, features = tmp_path / "rows.csv", create_features(7110 + has_test_file, 2)
+    group_id, *frame_ids = (f"tested-{has_test_file}-{index}" for index in range(4))
+    columns = {"frame_id": frame_ids[:2], "group_id": [group_id] * 2}
+    client.upload_frames(write_table(path, features, **columns))
+    if has_test_file:
+        write_table(path, features[:1], frame_id=frame_ids[:1], label=["normal"])
+        client.set_test_file(path)
+        client.remove_test_file()
+    asyncio.run(expire_pool(get_server_config(running_cluster)))
+    write_table(path, features[1:], frame_id=frame_ids[2:], group_id=[group_id], label=["normal"])
+    assert client.import_labels(path)["imported_count"] == 1
+
+
 async def test_import_knows_the_units_that_have_left_the_ledger():
     """`Ledger.get_import_weights` lowers their weight, whatever ids their rows have."""
     pins = PinnedSequences(np.array([3, 4]), np.array([5, 9]))

@@ -7,6 +7,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fedlabel.services.site.labels.assignments import find_by_frame_ids, read_units
+from fedlabel.services.site.labels.events import ANSWERED_STATES
 from fedlabel.services.worker.client.pool_client import WorkerPool
 from fedlabel.services.worker.erased_units import list_erased_units
 from fedlabel.services.worker.frame_registry import read_frame_index
@@ -131,7 +132,9 @@ async def look_up_frames(store: Store, pool: WorkerPool, batch: FrameBatch) -> F
         item.frame for item in assignments if pool_units.get(item.frame.frame_id) != item.frame.unit
     ]
     erased_units = set((await list_erased_units(store)).tolist())
-    imported_units = renamed_units[np.isin(renamed_units, index.units)].tolist()
+    # The registry also has the units of test files, which may have no label.
+    indexed_items = await read_units(store, renamed_units[np.isin(renamed_units, index.units)])
+    imported_units = [item.frame.unit for item in indexed_items if item.state in ANSWERED_STATES]
     expired_units = empty_units.difference(erased_units, imported_units)
     erased = known[await mask_erased_uploads(pool, known)] if erased_units else NO_HASHES
     return FrameLookup(
