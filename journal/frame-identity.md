@@ -31,6 +31,11 @@ The registry would have changed which units an import counts as expired, so I re
 the weight 0.93, or it can exceed the cap by 4%. The set that decided this held only rows with *another* frame id. Its test had called the ledger with a set of its
 own. The import now takes the units whose sequence has left the ledger.
 
+## A wrong guess
+
+An import took a unit in the registry for an imported one. I saw that and judged it harmless. A review showed that a renamed, expired frame of a group
+that a test file had registered then counted as a duplicate, and lost its label. The import now checks that the unit has an answer.
+
 ## Left
 
 The three ways in still have three resolvers: an upload's is vectorized, and a label file's also chooses a row for each unit. They share the rule, the hashes

@@ -104,9 +104,10 @@ The first two rows and the idle VM's import times are from the runs in [event-co
 |---|---|---|
 | No label lost with all store disks | Met while a worker answers: 0 of 152 | Labels saved while none does (LOSS-145) |
 | At most 10 s of labels lost with the whole site | Met: the oldest missing label was 1.9 s old | |
+| Nothing acknowledged lost in a power loss | Met: five losses, 8,870 labels, 8,875 claims, 2,189 uploads and 96 imports. The last two cycles had no imports. | |
 | Labeling again after three commands and five minutes, while the pool loads | Missed. 28 to 35 s with 16M frames and a manual round, but `resume-uploads` is a fourth command, the pool loads first, and a scheduled draw can take a day. | [A restore drops the slots](encrypted-backups.md#not-built) (STALL-145) |
 | Backup, restore and repair at 700 MB/s | Missed by factors of 1.7, 2.7 and 1.7 at the medians of 418, 258 and 413 MB/s. The disk wrote 1,560. | [TLS and its copies on one event loop](encrypted-backups.md#a-second-profile) |
 | 50,000 labels in 3 s | Missed: 2.9 to 3.9 s on an idle 32-core VM, and 3.8 to 5.5 s for four files on three shared cores | 17 MB through etcd's JSON gateway, and rows resolved in Python. The disk could write them in 0.02 s. |
 | Saves at a p99 of 50 ms meanwhile | Missed: 180 to 350 ms in those four files, and 35 ms when idle | In the same runs, the p99 of a static page was 28 to 122 ms, of a store read 39 to 175 ms, and of an fsync under 7 ms. The import shares the server's GIL, so it needs a child process. |
-| 5,000 source lines | Missed by 1,347: labels 2,457, identity 791, backup and restore 2,279, and the ledger's copy and recovery 820 | See the wrong guesses above. Erasure has 706 more, and the queue 406. |
+| 5,000 source lines | Missed by 1,350: labels 2,457, identity 794, backup and restore 2,279, and the ledger's copy and recovery 820 | See the wrong guesses above. Erasure has 706 more, and the queue 406. |
 | Every branch for an earlier release in the migration | Missed for the rows above | |

@@ -10,7 +10,8 @@ RECORD_FILE, which must be on another disk. `write` continues an existing cluste
 
 `check` starts the site again, and exits with status 1 if it lacks anything in the record. With
 `--erase-store`, it first deletes the store's disks and restores the site from its workers, which
-tests their copy of the labels.
+tests their copy of the labels. Use it last: no round runs, so the restored site never rejoins, and
+a later `write` fails at its first import.
 """
 
 import argparse
