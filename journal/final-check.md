@@ -66,4 +66,9 @@ The results follow below the release's last fixes.
 ## Reply times
 
 The audit kept only the shortest and the longest reply of each kind of step. A round now has up to four sums over the pool, so an overrun of a middle one was
-invisible. It now also counts, for each step, which site was later by more than the jitter. [Audits](../docs/audits.md#reply-times) has the results.
+invisible. It now also counts, for each step, which site was later by more than the jitter. [Audits](../docs/audits.md#reply-times) has the results, from 31 machines at commit ce6d4934.
+
+An import and an overloaded host met the goal. An erasure missed it, with and without the index. I had expected overruns in the erasure's own round, but there the busy and
+the idle site were late equally often in the sums over the pool (32 and 35 trials, and with the index 33 and 24). One round later, the site that had been busy was late in 46 trials against 24, and with the index in 42 against 18.
+That comparison was chosen after seeing the data, but both conditions show it. Nearly all such overruns came after a cluster's fifth round, when its pools had grown. The likely cause is the scan of
+the uploads that a round admits, which no prefetch covers. That was not traced, because the nodes' logs were not kept, and uploads without an erasure were not measured on an idle host.
