@@ -85,3 +85,8 @@ def test_default_strategy_beats_random_after_two_days_with_experts_on_call(tmp_p
         for result in results
     )
     assert sum(default_qualities) / len(default_qualities) > random_quality + 0.1
+    *default_qualities, random_quality = (
+        evaluate_version(result, find_first_day_version(result), test_set).macro_average_precision
+        for result in results
+    )
+    assert sum(default_qualities) / len(default_qualities) > random_quality + 0.03
