@@ -47,7 +47,7 @@ So these have 3,000 units for clusters, and 1,500 for outliers. "Cut" adds up th
 
 In seed 4003 the barrier differed on the third day, with and without step 5. So it did in one trial of outliers before the change, with no cut. That is LEAK-35: the slack with blanks is only three turns.
 
-The last row removes the reason for which the index is off on call. It stays off only because its cost in round time and quality there was not measured.
+The last row removes the reason for which the index is off on call. It stays off because its cost in round time was not measured, and its quality only in the one scenario below.
 
 ## Cost
 
@@ -60,7 +60,8 @@ The last row removes the reason for which the index is off on call. It stays off
 | `clusters` | 0.59, 0.99, 0.98, 0.99 | 0.78, 0.78, 0.75, 0.58 | 54% to 32% | 94% |
 | `manifold`, ordinary absences | 0.70 (the median of five) | 0.68 | 41% to 25% | 78% |
 
-**`clusters` loses about one of its five classes,** which only chance finds, in proportion to the labels. The index is the remedy to try.
+**`clusters` loses about one of its five classes,** which only chance finds, in proportion to the labels. With the index's tests on, it had 0.59, 0.59, 0.79 and 0.59,
+so they are no remedy at 250,000 units, which is the smallest pool that gets an index.
 The first days are slower too. On the synthetic scenario of 60,000 units, the mean AP of six seeds after one day fell from 0.25 to 0.13, with 305 labels instead of 498.
 It was 0.20 with 80% of the picks, and 0.12 with 70% and the lower gain.
 

@@ -10,7 +10,7 @@ Earlier rows of that page had passed partly because their trials never found the
 | 2,000, `rationed-pools`, 5 days | 4.6, 0.98, 9.7, 1.8 | 0.45, 0.13, 7.2, 0 |
 | 20,000, the same, 30 days | 0, 0.024, 0.001, 0.63 | 0, 0.024, 0.001, 0.28 |
 | 20,000, `rationed-pools-undiscovered`, 30 days | 0.13, 0.29, 0.24 | 0 |
-| 2,000, `on-call-pools`, 3 days | 0 in all four | 0 |
+| 2,000, `on-call-pools` | 0 in four of 3 days, and in two of 30 days | 0 |
 
 A draw takes 100 to 200 units from a pool of any size, and one to eight more of an unknown defect's units from a pool of 2,000 than from a large one. A difference of a few units already gives ρ = 0.15
 in the calibrations. Blanks take none, and their row is 0. The third row is nearly all in the histograms. Its likely cause, not isolated, is that 200 more units change which bands the small site's fillers come from.
