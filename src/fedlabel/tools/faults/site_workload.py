@@ -206,7 +206,8 @@ class SiteWorkload:
         start_time, end_time, item = self.clients.call(
             lambda site: site.save_label(assignment_id, name, replace=replace), expert_index
         )
-        self._record(events.StatedWeight(self.name, assignment_id, item["weight"]))
+        if "weight" in item:  # The upgrade tests also run this workload against release 0.3.0.
+            self._record(events.StatedWeight(self.name, assignment_id, item["weight"]))
         # A repeated answer is accepted after a correction too, and returns the corrected class.
         is_unchanged = str(item["label"]).startswith(str(name))
         if is_unchanged or assignment_id not in self.label_changes.changed_ids:
