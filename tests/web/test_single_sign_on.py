@@ -12,6 +12,7 @@ from benchmarks.support.browser import launch_chromium, open_page, wait_for_fram
 from fedlabel.operations.cluster.ports import allocate_ports
 from fedlabel.storage.node.clock import ClockSetting
 from fedlabel.storage.node.config import Role
+from fedlabel.storage.store_server.install import find_etcd
 from tests.support import company
 from tests.support.api import finish_queue, queue_frames, send_request
 from tests.support.cluster import create_test_cluster, wait_until
@@ -63,7 +64,8 @@ def network(tmp_path_factory):
     options += ["--client-secret-file", directory / "secret.txt"]
     options += ["--provider-ca-file", authority.root_file, "--directory", cluster.directory]
     with contextlib.ExitStack() as cleanup:
-        # This can download nginx, so it precedes the proxy variables.
+        # These two calls can download etcd and nginx, so they precede the proxy variables.
+        find_etcd()
         cleanup.enter_context(company.run_nginx(directory, forward_port, servers))
         password = quote(company.PROXY_PASSWORD, safe="")
         environment = cleanup.enter_context(pytest.MonkeyPatch.context())
