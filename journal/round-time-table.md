@@ -93,3 +93,28 @@ taken 1.0 s without holds. The first round took 134.6 s, of which 33.4 s were no
 6. **Jitter of 5% of a hold is a tail of its own**: the slowest of nine sites added 0.5 to 1.2 s to the label step. It shrinks with the hold.
 7. **A first round of 30 s needs more than shorter holds.** Without any, it has 22 s at 64 features, of which 13 s wait for the
    encoding, and 33 s at 384, mostly in 18 sample sums at the largest site.
+
+## Release 0.4.0 against d5d9c2a
+
+Commits d5d9c2a and 606f20fc ran `fedlabel benchmark round --round-trip-ms 100` alternately, three times each, with nine sites and default
+holds. The virtual machine had 32 AMD EPYC cores. Each command had 8 of them, and the new commit's three commands ran concurrently on one disk.
+Other tenants of the host disturbed the later runs: the virtual CPUs waited 2, 718 and 2,959 s for it in the new commit's runs, and 0, 0 and 486 s in the old one's.
+
+| Seconds of each timed round | Warm-up rounds | Run 1 | Run 2 | Run 3 | First rounds |
+|---|--:|---|---|---|---|
+| Old, 9M frames, a coordinator killed | 1 | 45.0 | 45.2 | 35.8 | 64, 64, 69 |
+| Old, the next round, whose kill came after its end | | 28.3 | 28.4 | | |
+| New, 9M frames, a node killed | 3 | 1.6, 4.6, 2.6, 1.7, 1.6 | 3.1, 4.8, 4.6, 1.7 | 3.3 | 45, 42, 65 |
+| New, 2M frames of 768 features | 2 | 8.0, 1.7, 1.6 | 10.9, 3.0, 1.6 | | 114, 108, 169 |
+| New, 9M frames, `--daily-batches` | 2 | 14.0, 16.6, 13.4 | 18.1, 25.0 | | 46, 43, 71 |
+
+The kills took a coordinator, a site server, a site store, a worker and an alliance store, in this order. The worker's kill in run 2 came after
+the round's end. The warm-up rounds after the first took 1.5 to 4.9 s at 64 features, 8.0 to 8.1 s at 768, and 15.8 to 17.0 s with daily batches. Every timed daily batch
+also fitted an encoder. The old commit has no `--daily-batches`, and was not run with 768 features.
+
+I expected 25 s of real time for each round, and set timeouts of 220 and 345 s. A round with a kill, its restart and its check need about 35 s, so the timeouts ended one old
+command and six of the nine new ones. The second scan's result is printed only at the end. Its picks were identical in the five complete commands, but
+**none of them was the new commit with kills**.
+
+Beside these, `benchmarks.idle_site` gave 0.12, 0.15 and 0.27 cores, 0.68 to 0.71 GB, and 0.30 GB of mapped programs. In
+`benchmarks.traffic --sites 9 --real-coordinators`, the active coordinator wrote 51 MB in the first round, 4.2 to 4.3 MB in the second and 10.4 to 10.6 MB in each of the next four.
