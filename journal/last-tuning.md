@@ -38,7 +38,7 @@ The first had 62 runs of `manifold`, `heating` and `garments`. The second had 76
 
 A doubled `learning_rate` is earlier, and no better at the end. Two of its four runs of `shuttle_rare` fell 4 and 6 below their peak, against at most 2 in the other four, so it was not adopted.
 
-The decoder was checked without new runs, on the final states of eight runs of those three scenarios. Twelve other values of seven of its constants changed the mean by −11 to +0.2.
+The decoder was checked without new runs, on the final states of eight runs of those three scenarios. Twelve other values of seven of its constants changed the mean by −12 to +0.2.
 
 ### Early boundary picks
 
@@ -69,11 +69,26 @@ of negatives can do would allow the early boundary, and is the next thing to try
 ## Late defects
 
 The late defect of `faint` has about 190 units in the second fit, which ends on day 9, and got no leaf. Classes with about 220 and 330 did. That of `attributes` has 120 units in the whole run.
-So no schedule of fits detects them within seven days. In `assemblies` it has enough units, but a leaf of the first fit already covers it. That leaf ranks 48th, so it is tested before the
-defect arrives, and later fits omit its units. Counting the regions in each new cohort would show its growth. That was not built.
+So no schedule of fits detects them within seven days. In `assemblies` it has enough units, but a leaf of the first fit already covers it. That leaf ranks 48th, so it is probably tested before the
+defect has arrived, and later fits omit its units. Counting the regions in each new cohort would show its growth. That was not built.
 
 Testing on after the likely regions, with a floor of 12% under every prior, found nothing more in one run of `clusters`: 49 against 49. Its next class had a region of 36% purity, for which three picks are too few.
-On `assemblies`, 512 cells do not separate its 950 clusters, so three defects have purities of 0.07 to 0.25. Twice the cells would exceed a step's hold.
+On `assemblies`, 512 cells do not separate its 950 clusters, so three defects have purities of 0.07 to 0.25. Twice the cells would probably exceed a step's hold.
+
+## Known examples
+
+No change was tried, since [the earlier leads](known-examples.md#why-five-are-too-few) are limited by the examples' budget. **Ten examples are also less reliable than that entry's 8 of 8,**
+which predates the concentration limit and had no absences. These runs of `assemblies` all import the same ten, and give their class's AP three working days later.
+
+| Index | Idle rounds | AP |
+|---|---|---|
+| On, the default | Run | 0, 5, 1, 16 |
+| On | Omitted | 88 |
+| Off | Run | 9, 7, 22, and 60 a day earlier |
+| Off | Omitted | 77, 85, 53, 85, and 14 a day earlier |
+
+I blamed the index, and then the idle rounds. Traces of two seeds in both modes showed no difference: the examples spend the same budget, and give a cosine of 0.81 to 0.86 with their mean.
+The outcome depends on whether the search's first batch finds about ten units or none, and the concentration limit can cut that batch from 75 picks to 37. The gap between the modes is unexplained, and may be chance.
 
 ## The class limit
 
@@ -88,3 +103,24 @@ Only a cap on every candidate would hold the limit, and candidates are what find
 - Noise started a search in 3 of 42 runs. It took up to 200 picks a batch for five batches.
 - A stale excess of the tests can cap the strategy's groups for good: `heating` had 345 picks instead of 570 from day 10 on. Tests of under 10 picks a batch are never measured again.
 - The novelty of the index's cells is better than the codebook's on `manifold`, where its top 0.3% hold 23% to 50% of each class against 5% to 45%. It is worse on the two commonest classes of `heating`.
+
+## The final measurement
+
+It used about 10 core-hours, which allowed 14 of the 31 scenarios, one staffing with two to five seeds, and no baseline of the sites alone. `random` was fitted only at 28,000 labels.
+The three scenarios with DINOv2 embeddings are missing: the hub client crashed on its configured timeout while it loaded that model, and their sources would have taken another core-hour.
+
+The earlier median of 81% was measured on call, without absences, and before slots and the concentration limit.
+
+| Target, after 14 working days | Goal | Result, rationed with absences | Verdict, and the cause |
+|---|--:|---|---|
+| `clusters_22m` | 0.8 | 0.64 | Missed by 0.16. Four of six classes are found. |
+| Defects that are not outliers | 0.6 | `faint` 0.61, `assemblies` 0.24, `attributes` 0.14, and the unseen `spectra` 0.03 and `gaps` 0.00 | Met on one of five. The others have too few units for a leaf, or impure regions. The unseen ones were not examined. |
+| Days to detect a late defect | 7 | Never, in 14 runs | Missed; see above |
+| Five known examples, after three days | 0.5 | 0.00 on `assemblies` and `gaps` | Missed. Their budget gives too noisy a direction. |
+| The large tier's median share of full supervision | 0.9 | 0.57, and 0.69 without absences, on six of nine scenarios | Missed by 0.33. Rare classes are found late or never, and components are linear. |
+| `shuttle` | 0.8 | 0.67 | Missed by 0.13. Two classes have 7 and 9 units. |
+| `manifold` | 0.57 | 0.31, and 0.39 without absences | Missed by 0.26; see above. Without the index it has 0.35, and 0.19 against 0.20 on day 7. |
+| Falls below the peak | Seed noise | At most 0.03, except for up to 0.15 in single runs of `shuttle` | Missed on `shuttle` (WRONG-9) |
+| The class limit | Held | Up to 2.8 times the limit expected in a traced batch | Missed; see above |
+| The gain of global selection | Report | 0.06 ± 0.02, or about 9% | Reported |
+| New scenarios with full supervision | 0.9 | 0.93 to 0.99 | Met |
