@@ -42,3 +42,16 @@ usually the last to be ready.
 ## Question for the release
 
 The learner, the picks on call and the upload path have changed since. What do both kinds of round cost at 360M frames on the release's code, and are their picks those of a second scan? The cluster is the same.
+
+Commit 637d5e38, for about 40 core-hours. The teams were on call for 14 rounds, and I then installed rationed ones, with a budget that allowed a batch every second round. No server doubled a hold.
+
+| Rounds | Seconds from the tick | MB | Second scan |
+|---|---|--:|---|
+| 0 | 45.6 | 46 | |
+| 1 to 14, on call | 1.57 to 1.60, and 6.2 in round 3, which set new thresholds after training | 2.4 to 2.8 | The same 78 picks |
+| Six that trained and picked with fillers | 5.4, 11.1, 14.9, 9.9, 14.9, 9.1. The first trained on a draw with blanks. | 5 to 11 | The same 1,857 picks |
+| Four that fitted cells | −2.3 to −2.9 | 11.5 | |
+
+Round 18 had five label sums, a histogram and two tails. Of its 14.9 s, staging took 4.5, other holds 5.8, sending 2.2, stores and workers 0.8, and computing 0.25. One site's timing lines did not match their exchanges, which left 1.2 s unattributed.
+**What stands in the way** is unchanged: each further label sum waits 1.2 s in case a site has imported 50,000 labels, and no public value bounds that. The timing audit already misses its goal with erasures, so I shortened no hold.
+The fit was not finished, and the promises were not checked in this run.
