@@ -113,8 +113,18 @@ def test_rounds_go_on_without_an_optional_site_after_its_wait(foreign_scenario, 
     path, output = foreign_scenario / "scenario.json", foreign_scenario / "output"
     document = json.loads(path.read_text())
     document |= {"round_count": 8, "label_imports": []}
+    # The cluster's noise has no seed, so each draw must be large enough to reach site 3.
+    document |= {"daily_label_budget": 12_000, "max_labels_per_expert_per_day": 1500}
+    for site in document["sites"]:
+        site["hourly_label_capacity"] = 1920
     small = [document["sites"][1] | {"site": n, "name": f"Plant {n}"} for n in (8, 9, 10)]
     document["sites"] += small
+    for source, target in (5, 8), (7, 9):  # Picks that concentrate would reduce the draws.
+        frames = pd.read_csv(foreign_scenario / f"{source}.csv")
+        frames[::2].to_csv(foreign_scenario / f"{source}.csv", index=False)
+        frames[1::2].to_csv(foreign_scenario / f"{target}.csv", index=False)
+        arrival = {"round_index": 0, "site": target, "path": f"{target}.csv"}
+        document["arrival_schedule"].append(arrival)
     outages = [{"start_round": 1, "round_count": 4}, {"start_round": 6, "round_count": 9}]
     document["sites"][0] |= {"max_wait_hours": 1, "outages": outages}
     small[2] |= {"max_wait_hours": 0, "outages": [{"start_round": 0, "round_count": 8}]}
