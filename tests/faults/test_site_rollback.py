@@ -141,7 +141,6 @@ def test_server_disks_reveal_an_upload_that_the_store_and_the_workers_lost(clust
     cluster.kill(servers)
     cluster.start(servers)  # These servers have seen no failure of a worker.
     assert operator.upload_frames(create_upload(0, 0))["accepted_count"]
-    operator.upload_frames(create_upload(0, 0))  # Its check stores the first upload's watermark.
     cluster.kill(servers)
     copy_disks(cluster, names, "copy", "data")
     cluster.start(servers)

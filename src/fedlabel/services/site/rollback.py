@@ -108,6 +108,19 @@ class GuardedStore:
         self._latest = max(self._latest, Watermark(self._latest.generation, revision, HEAD_KEY))
         await self.verify_watermarks()
 
+    async def confirm_upload(self) -> None:
+        """Send the last upload's revision to the watermark stores. Call it before the reply.
+
+        The upload process commits by itself. After an undetected rollback, the next upload would
+        reuse its sequence, and replace its segments.
+        """
+        if not self._is_verified:
+            await self.verify_watermarks()
+        if item := await self._store.get(REVISION_KEY):
+            watermark = Watermark(self._latest.generation, item.revision, REVISION_KEY)
+            self._latest = max(self._latest, watermark)
+        await self.verify_watermarks()
+
     async def exchange_accounts(self, table: AccountTable) -> AccountTable:
         """Send `table` to the reachable workers, and return it with their revocations.
 

@@ -3,6 +3,7 @@
 import asyncio
 import math
 import time
+from collections.abc import Awaitable, Callable
 from typing import Annotated
 
 from fedlabel.errors import InvalidInputError
@@ -61,15 +62,15 @@ class UploadApi:
         )
         feature_names = self._services.get_federation().feature_names
         if time.monotonic() - self._verified_at > _VERIFICATION_SECONDS:
-            await self._verify_store()
+            await self._verify_store(self._services.store.verify_watermarks)
         sender = Sender(account, omitted_count)
         result = await self._services.uploads.ingest_file(source, feature_names, sender)
-        await self._verify_store()
+        await self._verify_store(self._services.store.confirm_upload)
         return result
 
-    async def _verify_store(self) -> None:
+    async def _verify_store(self, verify: Callable[[], Awaitable[None]]) -> None:
         start_time = time.monotonic()
-        await self._services.store.verify_watermarks()
+        await verify()
         self._verified_at = max(self._verified_at, start_time)
 
 
