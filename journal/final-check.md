@@ -61,7 +61,32 @@ The checker had compared sums only with the weights in the sites' records. It no
 
 ## Runs
 
-The results follow below the release's last fixes.
+All had three required sites, the default holds and five cores.
+
+| Seed | Commit | Staffing | Kinds | Faults (procedures) | Result |
+|---|---|---|---|--:|---|
+| 41001 | ef5e40e4 | Fillers | Four restores, a rebuild, erasures, a cancellation, kills, partitions | 23 (8) | No violation |
+| 41002 | ef5e40e4 | On call, one optional site | Stopped in its first fault, see below | | |
+| 41002 | a511235d | The same | Five absences, a restore in a draw, erasures, lost replies, a kill in a draw | 12 (8) | No violation |
+| 41003 | 2e6d0a59 | Fillers | Lost replies | 5 | All took effect. Stopped before the checker. |
+| 41004 | 2e6d0a59 | Fillers | Three restores, a rebuild, a join, a suspension, new keys and workers, disks, midnights | 25 (9) | No violation |
+| 41005 | c783eec1 | Fillers, one optional site | Absences, joins, a removal, an eviction, erasures, a restore in a draw | 19 (10) | No violation |
+| 41006 | ea162ed7 | On call | Two restores, erasures, pauses, partitions, disks, clocks | 35 (6) | No violation |
+| 41007 | e5433a9b | Fillers, one optional site | `restore-empty-store`, `restore-empty-site`, `erase`, `change-drawn-units`, `absence-in-draw`, `absence-restore`, `kill-site-server`, `kill-store`, `partition-site` | 15 (6) | No violation |
+| 41008 | e5433a9b | On call | `restore-old-store`, `restore-in-draw`, `erase`, `change-drawn-units`, `rebuild-empty-store`, `cancel-picks`, `pause-coordinator`, `partition-node`, `kill-organization-in-draw`, `empty-worker-disk` | 16 (6) | **226 frames lost** |
+
+170 simulated schedules with 1,265 faults (seeds 41200, 41300 and 41400) had no violation.
+
+**The lost frames (LOSS-202).** A site acknowledged an upload 70 ms before its servers were killed, and all store disks then returned to a snapshot from half a second earlier. Nothing
+detected that, and two more uploads were accepted. At the end, the site accepted 226 of the first one's 352 frames again. I first took it for the documented 2 s in which a write has no watermark. But an upload
+did verify the watermarks before its reply. That check sent the last known revision first, and only then read the one that the upload process had written. A test had worked around it with a second upload.
+The reply now waits until the upload's own revision has been sent, which costs one more read of the store. Without its second upload, that test fails before the fix and passes after it.
+
+**The stopped run.** Two clusters saturated the cores, so holds were four times as long. `lost-replies` then reset the coordinator's links twice a second, from between two rounds on, and no round
+advanced in seven minutes. A held reply needs one connection for its whole hold, and this fault lasts until a vector is resent. P5 allows such a stall, and nothing was changed. With the usual holds,
+six such faults took effect within 4 to 25 s.
+
+Not run on this release's code: power loss, `slow-site`, `shifts`, and several other kinds, and any pool that is large enough for the index.
 
 ## Reply times
 
