@@ -74,6 +74,7 @@ All had three required sites, the default holds and five cores.
 | 41006 | ea162ed7 | On call | Two restores, erasures, pauses, partitions, disks, clocks | 35 (6) | No violation |
 | 41007 | e5433a9b | Fillers, one optional site | `restore-empty-store`, `restore-empty-site`, `erase`, `change-drawn-units`, `absence-in-draw`, `absence-restore`, `kill-site-server`, `kill-store`, `partition-site` | 15 (6) | No violation |
 | 41008 | e5433a9b | On call | `restore-old-store`, `restore-in-draw`, `erase`, `change-drawn-units`, `rebuild-empty-store`, `cancel-picks`, `pause-coordinator`, `partition-node`, `kill-organization-in-draw`, `empty-worker-disk` | 16 (6) | **226 frames lost** |
+| 41008 | f65df89d | On call | The same. A seed does not repeat the timing, so only the test below proves the fix. | 16 (6) | No violation |
 
 170 simulated schedules with 1,265 faults (seeds 41200, 41300 and 41400) had no violation.
 
