@@ -118,3 +118,15 @@ command and six of the nine new ones. The second scan's result is printed only a
 
 Beside these, `benchmarks.idle_site` gave 0.12, 0.15 and 0.27 cores, 0.68 to 0.71 GB, and 0.30 GB of mapped programs. In
 `benchmarks.traffic --sites 9 --real-coordinators`, the active coordinator wrote 51 MB in the first round, 4.2 to 4.3 MB in the second and 10.4 to 10.6 MB in each of the next four.
+Without `--real-coordinators`, rounds 2 and 3 had 9.0 MB of requests and included a sample sum. Round 1 had none, and 3.6 MB.
+
+### The demo
+
+`./run demo` ran alternately on all 32 cores of such a machine, after its installation. The virtual CPUs waited less than 5 s in each run.
+
+| Commit | Rounds | Wall seconds | CPU seconds | Macro AP | AP of random sampling, of the largest site alone |
+|---|--:|---|---|---|---|
+| d5d9c2a | 48 | 158, 154, 155 | 1,319, 1,142, 1,138 | 0.49, 0.28, 0.36 | 0.37, 0.37 |
+| d2d475a8 | 240 | 132, 129, 136 | 863, 838, 914 | 0.56, 0.69, 0.77 | 0.57, 0.68 |
+
+The median is 15% shorter, with five times the labels. The new commit's first run missed two classes, and its AP was below both baselines.
