@@ -16,16 +16,20 @@ for module in pkgutil.walk_packages(fedlabel.__path__, "fedlabel."):
 """Fills Numba's cache. Otherwise every site compiles for longer than a command waits for it."""
 
 
-@pytest.fixture(scope="module")
-def old_program(tmp_path_factory):
-    """The old source from the Git history, which runs with the current dependencies."""
-    directory = tmp_path_factory.mktemp("old_release")
-    archive = "archive", "--output", directory / "source.tar", RELEASE_COMMITS[OLD_RELEASE], "src"
+def install_old_program(directory, commit, release):
+    """Return the command of the source at `commit`, which runs with the current dependencies."""
+    archive = "archive", "--output", directory / "source.tar", commit, "src"
     run_command(*archive, program=["git"], cwd=REPOSITORY)
     run_command("-xf", "source.tar", program=["tar"], cwd=directory)
-    metadata_directory = directory / f"src/fedlabel-{OLD_RELEASE}.dist-info"
+    metadata_directory = directory / f"src/fedlabel-{release}.dist-info"
     metadata_directory.mkdir()
-    (metadata_directory / "METADATA").write_text(f"Name: fedlabel\nVersion: {OLD_RELEASE}\n")
+    (metadata_directory / "METADATA").write_text(f"Name: fedlabel\nVersion: {release}\n")
     prefix = "env", f"PYTHONPATH={directory / 'src'}"
     run_command("-c", COMPILE_SCRIPT, program=[*prefix, sys.executable])
     return *prefix, *FEDLABEL
+
+
+@pytest.fixture(scope="module")
+def old_program(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("old_release")
+    return install_old_program(directory, RELEASE_COMMITS[OLD_RELEASE], OLD_RELEASE)

@@ -72,6 +72,7 @@ class GuardedStore:
         self._is_verified = False
         self._exchanges: dict[str | None, asyncio.Task[None]] = {}
         self._verification = CoalescedRead(self._run_verification)
+        self._last_upload = CoalescedRead(lambda: store.get(REVISION_KEY))
 
     async def commit(
         self, expected: Mapping[str, int], writes: Mapping[str, bytes | None]
@@ -116,7 +117,7 @@ class GuardedStore:
         """
         if not self._is_verified:
             await self.verify_watermarks()
-        if item := await self._store.get(REVISION_KEY):
+        if item := await self._last_upload.read():
             watermark = Watermark(self._latest.generation, item.revision, REVISION_KEY)
             self._latest = max(self._latest, watermark)
         await self.verify_watermarks()
