@@ -98,3 +98,6 @@ An import and an overloaded host met the goal. An erasure missed it, with and wi
 the idle site were late equally often in the sums over the pool (32 and 35 trials, and with the index 33 and 24). One round later, the site that had been busy was late in 46 trials against 24, and with the index in 42 against 18.
 That comparison was chosen after seeing the data, but both conditions show it. Nearly all such overruns came after a cluster's fifth round, when its pools had grown. The likely cause is the scan of
 the uploads that a round admits, which no prefetch covers. That was not traced, because the nodes' logs were not kept, and uploads without an erasure were not measured on an idle host.
+
+A second reader reviewed the fix of LOSS-202, and made concurrent uploads share its read. With it, 1,000 uploads a second of 15 frames had a p99 of 306 ms in two runs, as before.
+Those of 96 frames had 658 ms in one run, against 462 to 488, and 24% were refused instead of 19%.
