@@ -1,7 +1,10 @@
 """`fedlabel backup` and `fedlabel restore`."""
 
+import asyncio
 import dataclasses
-from collections.abc import Iterator, Sequence
+import signal
+import sys
+from collections.abc import Awaitable, Iterator, Sequence
 from datetime import UTC, datetime
 from pathlib import Path
 
@@ -49,6 +52,12 @@ def _describe_snapshot(snapshot: Snapshot, location: str) -> tuple[dict[str, obj
     return {"site": snapshot.site, "frame_count": frame_count, "key_count": key_count}, text
 
 
+async def _exit_on_sigterm(operation: Awaitable[None]) -> None:
+    """uvloop would discard the `SystemExit` of a signal handler that interrupts a TLS read."""
+    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, sys.exit, 128 + signal.SIGTERM)
+    await operation
+
+
 @click.command()
 @click.argument("location", type=LOCATION)
 @organization_option
@@ -88,7 +97,9 @@ def backup(
             text = _describe_snapshot(snapshot, location)[1]
             print_progress(f"{_format_time(snapshot.created_at)} {text}")
 
-        return uvloop.run(run_continuous_backup(config, location, report_snapshot))
+        return uvloop.run(
+            _exit_on_sigterm(run_continuous_backup(config, location, report_snapshot))
+        )
     snapshot = uvloop.run(create_backup(config, location, skips_lost_shards=skip_lost_shards))
     document, text = _describe_snapshot(snapshot, location)
     return print_result(document | {"key_file": str(key_file)}, text)
